@@ -16,7 +16,7 @@ A stop that fitted beside the plain orders alone was not obstructed, so the othe
 
 From cluster version 5, plain orders also make way if the stop and the other reduce-only orders fit the position only without them. Making way cancels only plain orders.
 
-Reduce-only orders that exceed the position together with the stop are still cancelled, since the core does not remember which of them were stops.
+Reduce-only orders that exceed the position together with the stop go [furthest first](VW3-one-stop-loss-still-cancelled-another.md).
 
 ## Test
 

@@ -83,3 +83,5 @@ So would some from before the first fix for new listings. Data therefore has for
 Two holes were left, because the venue learnt of its feeds by hearing them. A wrong feed that spoke first was alone, and disabling two stopped feeds left the third alone. The feeds and their quorum are now declared, and only `set-feeds` changes them ([journal 240](../240-declared-price-feeds.md)). Without a quorum a perpetual takes only closing orders, and an alert pages. A move in that time can still cost the fund, as [the guarantees](../../docs/guarantees.md) say.
 
 The tests are `BrokenFeedTest.norByBeingTheFirstEverToSpeak` and `DeclaredFeedsTest`. Each siege with three feeds now ends with the thieves' feed outliving the other two.
+
+What is left cannot be mended. Without a quorum, the sequence has no true price for any rule to act on, and a lone feed that is wrong writes the same records as one that reports a true jump. `PricesTest.norDoThoseOfABooksOnlyFeed` is expected to fail.

@@ -1,6 +1,6 @@
 # MG3: Deleveraging passed over the account that was first in line
 
-Status: partly fixed.
+Status: partly fixed. In a wave of liquidations on one book, a later one can still pass over holders that an earlier one did not need.
 
 Found by: the outside test of margin.
 
@@ -16,12 +16,15 @@ A ranking hands holders out to proposals, and never took back what the core had 
 
 The ranking notes each hand-out with its proposal (`HandOuts`). Once the account's count of liquidations has passed that proposal, or a second has gone by, the holder is back in line with what it then has.
 
-One case is left. Two proposals that are on their way together still name different holders, so if the book takes the first, the second passes over those that the first had named. Naming them in both would fill every proposal of a crash with the same few. A whole fix has the core keep the queue, which has not been tried.
+A proposal also names those again who are handed out to proposals on their way, in case the book takes those. The core passes over any who have nothing left.
+
+That makes the names grow with the square of the proposals, so it stops when the proposals times their hand-outs pass 256. Beyond that, a whole fix has two forms. Each proposal could wait for the one before it, which is a few hundred liquidations a second where a crash needs tens of thousands, at the fund's cost.
+Or the core could rank, which takes 60 ms for each million positions on the thread that every order waits for. Neither was built.
 
 ## Test
 
-`RiskTest.whoeverWasNamedForALiquidationThatTheBookTookIsStillFirstInLine` failed without the fix. `evenWhileThatLiquidationIsOnItsWay` shows the case that is left, and is expected to fail.
+`RiskTest.whoeverWasNamedForALiquidationThatTheBookTookIsStillFirstInLine` and `evenWhileThatLiquidationIsOnItsWay` failed without the fix. `howeverManyAreOnTheirWay` shows what is left, and is expected to fail.
 
 ## Cost
 
-A risk replica goes through its open hand-outs at most every 5 ms, and only while it uses that ranking.
+A risk replica goes through its open hand-outs at most every 5 ms, and only while it uses that ranking. A proposal can take up to eight more messages.

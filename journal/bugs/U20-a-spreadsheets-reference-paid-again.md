@@ -24,4 +24,5 @@ The core also remembers a long number in its cut form. We did not cut the skelet
 
 ## Limit
 
-A reference that has become other digits or words, such as `1-2` turned into a date, is a new one.
+A reference that has become other digits or words is a new one, and no rule can mend that. A spreadsheet saves `2027-01-08` as `46395`, `1/8/2027` or `08.01.27`, by its locale and the cell's format. The first is also the next number of an honest counter, and the second another operator's 1 August.
+Those send the same bytes, so whatever refuses the repeat refuses a real payment. `TransfersTest.soIsAReferenceThatASpreadsheetTookForADate` is expected to fail.

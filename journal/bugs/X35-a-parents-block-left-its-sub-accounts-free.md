@@ -18,11 +18,15 @@ From cluster version 5, a block is copied to the sub-accounts, and cancels their
 
 From that version, the role Supervision can also no longer enable a revoked API key.
 
-The other two points are unchanged. Members must be able to set a trader's password, and a stop goes by the last trade only if its owner asks for that.
+No rule can mend the other two points.
+
+A clerk who gives a locked-out trader a new password sends the same request as one who keeps it, since the venue knows traders only by their passwords. Refusing that for funded accounts would give the same power to whichever role may then do it.
+
+A wash trade between two accounts is the same two orders as a trade between strangers. A stop that goes by the last trade must follow the second, and so follows the first. One that goes by a perpetual's mark cannot be set off so.
 
 ## Test
 
-`SubAccountsTest`, and `StaffRolesTest.supervisionRevokesAKeyButCannotBringItBack`.
+`SubAccountsTest`, and `StaffRolesTest.supervisionRevokesAKeyButCannotBringItBack`. `StaffRolesTest.membersCannotGiveItselfASessionOfAFundedAccount` and `StopsTest.aWashTradeSetsOffNoStop` are expected to fail.
 
 ## Cost
 

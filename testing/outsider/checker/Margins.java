@@ -9,7 +9,7 @@ import java.util.Map;
  * from the ledger. It judges new orders, liquidations and answers. It does not predict matching, or how much is liquidated.
  */
 final class Margins {
-    private static final int BUY = 1, GOOD_TILL_CANCEL = 1, POST_ONLY = 4, INSUFFICIENT_MARGIN = 18, FOR_A_LIQUIDATION = 9;
+    private static final int BUY = 1, GOOD_TILL_CANCEL = 1, POST_ONLY = 4, INSUFFICIENT_MARGIN = 18, TO_MAKE_WAY = 7, FOR_A_LIQUIDATION = 9;
     private static final long[] NO_POSITION = new long[3];
 
     private record Event(int session, byte[] message) {
@@ -62,11 +62,22 @@ final class Margins {
     void onRecord(long sequence) {
         int first = applied;
         while (applied < events.size() && events.get(applied).sequence() <= sequence) applied++;
-        List<Event> record = events.subList(first, applied);
+        List<Event> record = new ArrayList<>();
+        for (Event event : events.subList(first, applied)) {
+            if (makesWay(event)) apply(event);
+            else record.add(event);
+        }
         for (Event event : record) if (Bytes.template(event.message) == Bytes.FILLED && Bytes.i64(event.message, 24) != 0) of(event.session).lastTraded = sequence;
         record.forEach(this::judge);
         if (market.closes) judgeReductions(record);
         record.forEach(this::apply);
+    }
+
+    /** A close is judged without the plain orders that are cancelled for it. */
+    private boolean makesWay(Event event) {
+        if (Bytes.template(event.message) != Bytes.CANCELLED || Bytes.u8(event.message, 40) != TO_MAKE_WAY) return false;
+        Order order = of(event.session).orders.get(List.of((long) event.session, Bytes.i64(event.message, 24)));
+        return order != null && !order.reduceOnly;
     }
 
     private void judge(Event event) {

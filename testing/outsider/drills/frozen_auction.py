@@ -157,6 +157,10 @@ async def hold_auction(traders: list[Trader], book: int, fault: Callable[[], obj
     expired = expiring.got("OrderFilled", instrumentId=book)
     cancels = [cancel for cancel in expiring.got("OrderCancelled") if cancel["orderRef"] in expiries]
     expect(len(expired) + len(cancels) == len(expiries) and all(cancel["sequence"] <= first for cancel in cancels), "no bid expires after the first trade")
+    # They are the last of about 200,110 orders in the count, which goes by thousands. So it reaches them in the record of the first trade.
+    counted_at = min(fill["time"] for fill in fills)
+    expect({cancel["orderRef"] for cancel in cancels} == {order for order, expiry in expiries.items() if expiry < counted_at},
+           "exactly the bids that expire before the count reaches them are cancelled", len(cancels))
     expect(overdue := sum(fill["time"] > expiries[fill["orderRef"]] for fill in expired), "counted bids trade after their expiry", overdue)
     return {f"{bluff.trader.session} {bluff.bid} {bluff.tag}" for bluff in bluffs} | {f"{expiring.session} {fill['orderRef']} -" for fill in expired}
 

@@ -11,24 +11,34 @@ import java.util.List;
 import javax.tools.ToolProvider;
 import meridian.operator.local.Distribution;
 
-/** Compiles a faulty copy of one of the core's classes, so that the product needs no hook for it. */
+/** Compiles faulty copies of a few of the core's classes, so that the product needs no hook for it. */
 final class PlantedBug {
     static final long FATAL_QUANTITY = 777_000;
 
-    private static final Path SOURCE =
-            Path.of("../../core/exchange/src/main/java/meridian/core/trading/OrderEntry.java");
+    private static final Path CORE = Path.of("../../core/exchange/src/main/java/meridian/core");
 
     private PlantedBug() {}
 
-    /** The present build, except that its core throws on an order of {@link #FATAL_QUANTITY}. */
+    /**
+     * The present build, except that its core throws on an order of {@link #FATAL_QUANTITY}, when a disconnection cancels orders, and
+     * when a timeline ends a trader's requests.
+     */
     static Distribution buildIn(Path directory) throws IOException {
-        String sound = Files.readString(SOURCE);
-        String faulty = sound.replaceFirst(
-                "RejectReason onNewOrder\\([^)]* (\\w+)\\) \\{",
-                "$0 if ($1.quantity() == " + FATAL_QUANTITY + ") throw new ArithmeticException(\"planted\");");
-        assertThat(faulty).isNotEqualTo(sound);
-        Path source = Files.writeString(directory.resolve(SOURCE.getFileName()), faulty);
+        plant(directory, "trading/OrderEntry.java", "onNewOrder", "request.quantity() == " + FATAL_QUANTITY);
+        plant(directory, "trading/MassCancels.java", "ofSession", "reason == CancelReason.Disconnected");
+        plant(directory, "state/RequestEnds.java", "record", "true");
         List<String> classPath = new ArrayList<>(Distribution.current().classPath());
+        classPath.add(0, directory.toString());
+        return new Distribution(classPath);
+    }
+
+    private static void plant(Path directory, String file, String method, String condition) throws IOException {
+        String sound = Files.readString(CORE.resolve(file));
+        String faulty = sound.replaceFirst(
+                "public \\w+ " + method + "\\([^)]*\\) \\{",
+                "$0 if (" + condition + ") throw new ArithmeticException(\"planted\");");
+        assertThat(faulty).isNotEqualTo(sound);
+        Path source = Files.writeString(directory.resolve(Path.of(file).getFileName()), faulty);
         assertThat(ToolProvider.getSystemJavaCompiler()
                         .run(
                                 null,
@@ -38,10 +48,10 @@ final class PlantedBug {
                                 "-d",
                                 directory.toString(),
                                 "-cp",
-                                String.join(File.pathSeparator, classPath),
+                                String.join(
+                                        File.pathSeparator,
+                                        Distribution.current().classPath()),
                                 source.toString()))
                 .isZero();
-        classPath.add(0, directory.toString());
-        return new Distribution(classPath);
     }
 }

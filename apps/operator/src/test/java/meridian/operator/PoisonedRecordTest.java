@@ -25,7 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows docs/runbooks/poisoned-record.md on real processes. */
 class PoisonedRecordTest {
@@ -131,9 +130,6 @@ class PoisonedRecordTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "X24: a witness that died before its first throw cannot show that it never attested the record",
-            withExceptions = AssertionError.class)
     void aRecordCanBeRejectedAlthoughMostWitnessesDiedBeforeTheyReachedIt() {
         List<NodeConfig> witnesses = cluster.config().nodes(NodeRole.MATCHING);
         try (TraderClient alice = cluster.venue().as(ExampleVenue.ALICE).trader(response -> {})) {
@@ -149,6 +145,40 @@ class PoisonedRecordTest {
 
             assertThat(reject(awaitHaltAfter(0))).contains("is rejected");
         }
+    }
+
+    @Test
+    void tradingResumesAfterARejectedLoginLogoutAndTimeline() {
+        Shell.succeed(cluster.directory(), "open-session 70 --account 11 --cancel-on-disconnect");
+        long login;
+        try (TraderClient first = cluster.venue().as(70).trader(response -> {})) {
+            Venue.outcome(first.massCancel(0));
+            CompletableFuture<String> second =
+                    CompletableFuture.supplyAsync(() -> meridian("cancel --whole-account -s 70"));
+            login = rejectNext(0, "a login of session 70");
+            assertThat(second).succeedsWithin(PATIENCE);
+        }
+        long logout = rejectNext(login, "of session 70");
+        expectAliceToTrade();
+
+        restart(cluster.config().nodes(), faulty);
+        awaitHaltAfter(logout);
+        assertThat(meridian("upgrade")).contains("poisoned-record.md");
+        rejectNext(logout, "the start of a timeline");
+        expectAliceToTrade();
+        expectAgreementWithAReplay();
+    }
+
+    private long rejectNext(long after, String what) {
+        long sequence = awaitHaltAfter(after);
+        assertThat(meridian("status")).contains(what + ", throws");
+        assertThat(reject(sequence)).contains("is rejected");
+        return sequence;
+    }
+
+    private void expectAliceToTrade() {
+        cluster.awaitReady(PATIENCE);
+        Shell.succeed(cluster.directory(), "order buy 0.01 BTC-USD 59000");
     }
 
     private long awaitHaltAfter(long sequence) {

@@ -173,7 +173,10 @@ public final class Core extends ExchangeView implements RecordHandler {
         trading.onTick();
     }
 
-    /** When this later record comes, nothing will read it: only its time passes, and a request gets its outcome. */
+    /**
+     * When this later record comes, only its time passes, and a request gets its outcome. One on which the sequencers have acted does
+     * as much as keeps the core in step with them, and leaves all orders alone.
+     */
     public void reject(long sequence) {
         toReject.add(sequence);
         nextToReject = Objects.requireNonNullElse(toReject.higher(sequence()), 0L);
@@ -184,7 +187,21 @@ public final class Core extends ExchangeView implements RecordHandler {
         nextToReject = Objects.requireNonNullElse(toReject.higher(nextToReject), 0L);
         if (kind == RecordKind.REQUEST) {
             requests.rejectUnread(writerId);
+        } else if (bindsTheSequencers(kind, writerId) && canReject(kind, writerId, state.version.active())) {
+            dispatch(kind, writerId);
         }
+    }
+
+    public static boolean canReject(RecordKind kind, int writerId, int clusterVersion) {
+        return clusterVersion >= 5 || !bindsTheSequencers(kind, writerId);
+    }
+
+    private static boolean bindsTheSequencers(RecordKind kind, int writerId) {
+        return switch (kind) {
+            case REQUEST, TICK -> false;
+            case SERVICE -> writerId == TimelineChange.SEQUENCERS;
+            case LOGIN, LOGOUT -> true;
+        };
     }
 
     private void onService(int writerId) {

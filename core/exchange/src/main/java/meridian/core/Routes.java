@@ -399,9 +399,7 @@ final class Routes {
                 MoveFundsDecoder.TEMPLATE_ID,
                 MoveFundsDecoder.BLOCK_LENGTH,
                 bit(SessionKind.Trader),
-                withDone(
-                        input.bind(new MoveFundsDecoder()::wrap),
-                        request -> treasury.onMoveFunds(session.account(), request)));
+                withDone(input.bind(new MoveFundsDecoder()::wrap), request -> treasury.onMoveFunds(session, request)));
         routeExtended(
                 DepositDecoder.TEMPLATE_ID,
                 DepositDecoder.referenceTextEncodingOffset(),

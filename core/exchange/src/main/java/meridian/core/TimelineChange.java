@@ -60,7 +60,7 @@ final class TimelineChange {
                 id -> state.feedEnds.record(id, state.instruments.listed(id).lastFeedNumber()));
         trading.indexPrices().onTimelineStarted();
         admin.firms().onTimelineStarted();
-        if (input.holds(TimelineStartedDecoder.BLOCK_LENGTH)) {
+        if (input.holds(TimelineStartedDecoder.BLOCK_LENGTH) && !state.rejectedRecords.includePresent(state.venue)) {
             allowForTheOutage();
         }
     }

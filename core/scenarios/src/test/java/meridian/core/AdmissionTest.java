@@ -109,11 +109,14 @@ class AdmissionTest {
     }
 
     @Test
-    void aHaltStopsCancelsTooAndABlockClearsTheAccount() {
-        long order = alice.sells(10).at(110);
+    void aHaltedBookTakesOnlyCancelsAndABlockClearsTheAccount() {
+        alice.sells(10).at(110);
+        long order = alice.sells(15).at(110);
         send.setStatus(SPOT, InstrumentStatus.Halted);
-        alice.cancels(order);
+        alice.replaces(order, 14, 110);
         alice.isRefused(RejectReason.InstrumentNotOpen);
+        alice.cancels(order);
+        alice.hears("cancelled #2: 15 Requested");
 
         send.block(alice.account(), Flag.Yes);
         alice.hears("cancelled #1: 10 AccountBlocked");

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
+import meridian.protocol.Channel;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.StartAuctionEncoder;
@@ -235,6 +236,19 @@ class AuctionsTest {
         bob.hears("filled #1: 2 at 100 as Taker, 5 open, fee 0", "cancelled #1: 5 Unfilled");
         exchange.expectBids(PERPETUAL, level(5, 99));
         assertThat(status(PERPETUAL)).isEqualTo(InstrumentStatus.Open);
+    }
+
+    @Test
+    void noUpdateGivesAnIcebergsReserveAwayBeforeItTrades() {
+        alice.buys(500).showing(10).at(100);
+        bob.sells(30).at(100);
+        send.tick();
+        exchange.expectFeed(SPOT, "auction: 10 at 100, imbalance -20");
+
+        endTheAuction();
+
+        assertThat(exchange.heard(Channel.FEED, SPOT)).contains("auction: 30 at 100, imbalance 0");
+        alice.has(COINS, 1_030, 0);
     }
 
     private void endTheAuction() {

@@ -10,6 +10,7 @@ import meridian.core.fixture.Trader;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,6 +42,19 @@ class MarketOrderMinimumTest {
             order(taker, side, least).atMarket();
             assertThat(exchange.heard(Channel.RESPONSE, taker.session()).get(0)).startsWith("accepted");
         }
+    }
+
+    @Test
+    void aReplaceDownToWhatIsFilledCancelsHoweverLittleThatIs() {
+        Exchange strict = new Exchange(2, listing -> listing.minNotional(500));
+        Trader buyer = strict.trader(Exchange.SPOT, 10_000);
+        strict.trader(Exchange.SPOT, 10_000).buys(5).at(100);
+        long order = buyer.buys(10).at(100);
+        strict.trader(Exchange.SPOT, 10_000).sells(6).at(100);
+
+        buyer.replaces(order, 1, 100);
+
+        buyer.hears("cancelled #1: 9 Requested");
     }
 
     private static Trader.Ticket order(Trader trader, Side side, long quantity) {

@@ -10,13 +10,20 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import meridian.core.fixture.Cores;
 import meridian.core.fixture.Crowd;
+import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Sender;
+import meridian.core.fixture.Trader;
+import meridian.protocol.sbe.ClearingLogonEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.FundInsuranceEncoder;
 import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetVersionEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.sbe.TimelineCause;
 import org.junit.jupiter.api.Test;
 
 /** The venue takes on nothing that its replicas' heaps could not hold (M4, K21), and forgets no transfer (K8). */
@@ -203,6 +210,51 @@ class MemoryTest {
         send.request(Sender.OPERATOR);
 
         assertThat(venue.rejection()).isEqualTo(RejectReason.DuplicateReference);
+    }
+
+    @Test
+    void theFootprintCoversSessionsThatSpeakFix() {
+        for (int account = 1; account <= 200_000; account++) {
+            send.openAccount(account, 0, 1);
+            for (int session = 4 * account; session < 4 * account + 4; session++) {
+                send.openSession(session, SessionKind.Trader, account);
+                send.login(session);
+                send.write(new ClearingLogonEncoder()::wrapAndApplyHeader)
+                        .sessionId(session)
+                        .msgSeqNum(1)
+                        .resets(Flag.Yes);
+                send.service(Sender.NODE);
+            }
+        }
+        send.startTimeline(7, TimelineCause.ColdStart);
+
+        assertThat(venue.core.stateBytes()).isLessThan(venue.core.footprintBytes());
+    }
+
+    @Test
+    void versionFiveWaitsForAHeapInWhichTradersCouldGoOn() {
+        Exchange older = Exchange.foundedOn(4);
+        Trader bidder = older.trader(Exchange.SPOT, 1_000_000);
+        IntStream.range(0, 2_000).forEach(each -> bidder.buys(1).at(99));
+        long neededBytes = older.core.footprintBytes() * 16 / 14 * 5 / 2;
+        int justEnoughMegabytes = (int) (neededBytes >> 20) + 1;
+
+        activateVersionFive(older.send, justEnoughMegabytes);
+        older.expectOperator("rejected: VenueFull 0");
+
+        activateVersionFive(older.send, justEnoughMegabytes + 1);
+        older.expectOperator("done");
+        bidder.buys(1).at(99);
+        bidder.hears("accepted #2001: Buy 1 at 99");
+    }
+
+    private static void activateVersionFive(Sender send, int heapMegabytes) {
+        send.write(new NodeAliveEncoder()::wrapAndApplyHeader)
+                .heapMegabytes(heapMegabytes)
+                .newestVersion(5);
+        send.service(Sender.NODE);
+        send.write(new SetVersionEncoder()::wrapAndApplyHeader).clusterVersion(5);
+        send.request(Sender.OPERATOR);
     }
 
     private void fill(int most, IntConsumer grow) {

@@ -9,8 +9,10 @@ import meridian.core.fixture.Trader;
 import meridian.core.view.MarginView;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PerpetualTest {
     private final Exchange exchange = new Exchange(2);
@@ -183,5 +185,31 @@ class PerpetualTest {
         alice.hears("filled #0: 100 at 104 as Settlement, 0 open, fee 0");
         alice.has(DOLLARS, 1_500, 0);
         assertThat(bob.position()).isNull();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Z9: a halt forbids every trade", withExceptions = AssertionError.class)
+    void aPositionCanBeClosedDuringAHalt() {
+        bob.buys(100).at(100);
+        send.setStatus(PERPETUAL, InstrumentStatus.Halted);
+
+        alice.sells(100).reduceOnly().atMarket();
+
+        assertThat(alice.size()).isZero();
+    }
+
+    @Test
+    void anOrderToTakeProfitMakesWayForACloseThatWouldBeRejected() {
+        bob.buys(100).at(95);
+        alice.sells(10).at(110);
+        send.index(PERPETUAL, 96);
+
+        alice.sells(100).reduceOnly().with(TimeInForce.FillOrKill).at(96);
+        alice.isRefused(RejectReason.WouldNotFill);
+        exchange.expectAsks(PERPETUAL, Exchange.level(10, 110));
+
+        alice.sells(100).reduceOnly().atMarket();
+        assertThat(alice.size()).isZero();
+        exchange.expectAsks(PERPETUAL);
     }
 }

@@ -14,6 +14,7 @@ import meridian.protocol.sbe.SessionKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PricesTest {
     private static final long SECOND_NANOS = 1_000_000_000;
@@ -108,6 +109,20 @@ class PricesTest {
             exchange.send.openSession(feed, SessionKind.PriceFeed, 0);
         }
         exchange.send.setFeeds(PERPETUAL, 100, 101, 102);
+
+        exchange.send.index(100, PERPETUAL, MARK / 2, exchange.send.nowNanos());
+        exchange.send.index(100, PERPETUAL, MARK / 2, exchange.send.nowNanos());
+
+        assertThat(exchange.core.markPrice(PERPETUAL)).isEqualTo(MARK);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "M12: a lone feed that is wrong looks like one that reports a true jump",
+            withExceptions = AssertionError.class)
+    void norDoThoseOfABooksOnlyFeed() {
+        exchange.send.openSession(100, SessionKind.PriceFeed, 0);
+        exchange.send.setFeeds(PERPETUAL, 100);
 
         exchange.send.index(100, PERPETUAL, MARK / 2, exchange.send.nowNanos());
         exchange.send.index(100, PERPETUAL, MARK / 2, exchange.send.nowNanos());

@@ -22,6 +22,7 @@ import meridian.protocol.sbe.SetRolesEncoder;
 import meridian.protocol.sbe.WithdrawEncoder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StaffRolesTest {
     private static final int CLERK = 40;
@@ -108,6 +109,16 @@ class StaffRolesTest {
         send.write(new DisableSessionEncoder()::wrapAndApplyHeader)
                 .sessionId(key)
                 .disabled(Flag.No);
+        expectRefusal();
+    }
+
+    @Test
+    @ExpectedToFail(value = "X35: whoever lets a trader in can get in", withExceptions = AssertionError.class)
+    void membersCannotGiveItselfASessionOfAFundedAccount() {
+        setRoles(OPERATOR, CLERK, StaffRole.MEMBERS.bit);
+
+        send.session(999, SessionKind.Trader, alice.account());
+
         expectRefusal();
     }
 

@@ -7,6 +7,7 @@ import static meridian.core.fixture.Exchange.SPOT;
 import static meridian.core.fixture.Exchange.level;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Sender;
@@ -17,6 +18,9 @@ import meridian.protocol.sbe.ReplaceStopEncoder;
 import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StopsTest {
     private final Exchange exchange = new Exchange(2);
@@ -290,6 +294,60 @@ class StopsTest {
         send.index(PERPETUAL, 98);
 
         alice.hears("triggered #2: 1 at 97, refusal 0", "filled #2: 1 at 97 as Taker, 0 open, fee 0");
+    }
+
+    @Test
+    void aStopThatIsRefusedDisplacesNothing() throws IOException {
+        alice.sells(4).at(110);
+        alice.sells(6).reduceOnly().at(111);
+        alice.sells(10).reduceOnly().stop(98).at(50);
+        exchange.goOnBesideACopy();
+
+        send.index(PERPETUAL, 98);
+
+        alice.hears(
+                "triggered #4: 10 at 50, refusal " + RejectReason.OutsidePriceBand.value(),
+                "cancelled #4: 10 TriggerRefused");
+        bob.buys(10).at(111);
+        assertThat(alice.size()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "X35: colluders trade as strangers do", withExceptions = AssertionError.class)
+    void aWashTradeSetsOffNoStop() {
+        alice.sells(10).reduceOnly().stop(98).byLastTrade().atMarket();
+
+        bob.buys(1).at(98);
+        carol.sells(1).at(98);
+
+        alice.hears();
+    }
+
+    @Test
+    void anOrderToTakeProfitDoesNotWidenAStopLossesLimit() {
+        alice.sells(1).at(110);
+        alice.sells(10).reduceOnly().stop(99).atMarket();
+        bob.buys(10).at(90);
+
+        send.index(PERPETUAL, 99);
+
+        exchange.expectBids(PERPETUAL, level(10, 90));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2})
+    void reduceOnlyOrdersGoFurthestFirstAndOnlyAsFarAsNeeded(long plain) {
+        alice.sells(plain).at(111);
+        alice.sells(5 - plain).reduceOnly().at(110);
+        alice.sells(5).reduceOnly().stop(99).at(99);
+        alice.sells(5).reduceOnly().stop(98).at(98);
+
+        send.index(PERPETUAL, 99);
+        send.index(PERPETUAL, 98);
+        exchange.expectAsks(PERPETUAL, level(5, 98), level(5, 99));
+
+        alice.sells(1).at(105);
+        exchange.expectAsks(PERPETUAL, level(5, 98), level(1, 105));
     }
 
     private void moveTrigger(long orderRef, long trigger) {

@@ -9,6 +9,7 @@ import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.MoveFundsEncoder;
 import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.Test;
 
@@ -51,6 +52,25 @@ class SubAccountsTest {
         first.isRefused(RejectReason.AccountBlocked);
         second.buys(1).at(99);
         second.hears("accepted #1: Buy 1 at 99");
+    }
+
+    @Test
+    void aKeyOfTheParentCannotMoveTheirFunds() {
+        Trader key = exchange.session(parent.account(), PERPETUAL, session -> session.keyNonce(7));
+
+        moveToTheParent(key);
+        key.isRefused(RejectReason.NotPermitted);
+        moveToTheParent(parent);
+        parent.has(Exchange.DOLLARS, 1_005, 0);
+    }
+
+    private void moveToTheParent(Trader sender) {
+        send.write(new MoveFundsEncoder()::wrapAndApplyHeader)
+                .fromAccountId(first.account())
+                .toAccountId(parent.account())
+                .assetId((short) Exchange.DOLLARS)
+                .amount(5);
+        send.request(sender.session());
     }
 
     private Trader open(int account) {

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransfersTest {
     private static final int FEES = 0;
@@ -202,6 +203,18 @@ class TransfersTest {
         deposit(60, 0, "2027010800004710");
         deposit(50, 0, "2027010800004720");
         alice.has(DOLLARS, 1_210, 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "U20: a date's serial number is also an honest reference",
+            withExceptions = AssertionError.class)
+    void soIsAReferenceThatASpreadsheetTookForADate() {
+        deposit(50, 0, "2027-01-08");
+
+        deposit(50, 0, "46395");
+
+        alice.has(DOLLARS, 1_050, 0);
     }
 
     private void deposit(long amount, long reference, String text) {

@@ -8,6 +8,7 @@ import meridian.core.Core;
 import meridian.operator.OperatorException;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
+import meridian.protocol.ImposedOrders;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.Quotes;
 import meridian.protocol.RecordKind;
@@ -49,6 +50,10 @@ public final class OrderTrail implements OutputHandler {
 
     /** Returns whether the order's life has ended. */
     public boolean follow(Past past, long to) {
+        if (ImposedOrders.include(orderId)) {
+            throw new OperatorException(
+                    "the venue made order " + orderId + " itself, to liquidate, deleverage or settle a position");
+        }
         long created = Quotes.sequenceOf(orderId);
         int entry = Quotes.entryOf(orderId);
         Core core = past.coreAt(created - 1, this);

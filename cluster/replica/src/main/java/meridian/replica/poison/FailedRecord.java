@@ -18,19 +18,10 @@ public record FailedRecord(
         return HexFormat.of().formatHex(bytes);
     }
 
-    /** The sequencers act on logins, logouts and timelines too, and the core must keep in step with them. */
-    boolean canBeRejected() {
-        return switch (kind) {
-            case REQUEST, TICK -> true;
-            case SERVICE -> writerId != SEQUENCERS;
-            case LOGIN, LOGOUT -> false;
-        };
-    }
-
     String describe() {
         String what = switch (kind) {
             case TICK -> "a tick";
-            case SERVICE -> "a record of node " + writerId;
+            case SERVICE -> writerId == SEQUENCERS ? "the start of a timeline" : "a record of node " + writerId;
             case REQUEST, LOGIN, LOGOUT -> "a " + kind.name().toLowerCase(Locale.ROOT) + " of session " + writerId;
         };
         return "record " + sequence + ", " + what + ", throws " + thrown;

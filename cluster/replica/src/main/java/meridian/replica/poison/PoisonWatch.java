@@ -1,10 +1,12 @@
 package meridian.replica.poison;
 
 import java.io.UncheckedIOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -25,6 +27,7 @@ public final class PoisonWatch {
     private final Node node;
     private final StreamTail relays;
     private final PoisonFiles files;
+    private final RecentLives lives;
     private final NavigableSet<Long> failedOnce = new TreeSet<>();
     private final Map<Long, FailedRecord> poisoned = new TreeMap<>();
     private final NavigableSet<Long> rejected = new ConcurrentSkipListSet<>();
@@ -44,6 +47,7 @@ public final class PoisonWatch {
         this.node = node;
         this.relays = relays;
         files = new PoisonFiles(node.config().directory(), relays::timelineAt);
+        lives = RecentLives.of(node);
         node.admin()
                 .gauge("halted_at", "The poisoned record before which this replica stands; 0 if none", () -> haltedAt);
         node.admin().fact("rejected_records", () -> List.copyOf(rejected));
@@ -108,6 +112,11 @@ public final class PoisonWatch {
         return sequence >= unreachedByEarlierLives && sequence > highestApplied;
     }
 
+    /** Before this replica attests it, or counts its own word on it. */
+    public void onApplied(long sequence) {
+        lives.onApplied(sequence);
+    }
+
     /** For while there is a core. Returns whether there is more to do at once, for this thread or the core's. */
     public boolean poll() {
         long sequence = gate.waitingAt();
@@ -136,7 +145,12 @@ public final class PoisonWatch {
 
     private void beginHalt(long sequence) {
         FailedRecord failure = poisoned.get(sequence);
-        halt = new Halt(sequence, failure == null ? Long.MAX_VALUE : failure.timeNanos(), gate.witnesses(), relays);
+        halt = new Halt(
+                sequence,
+                failure == null ? Long.MAX_VALUE : failure.timeNanos(),
+                gate.witnesses(),
+                relays,
+                node.config().id());
         String reason = failure == null
                 ? "it has voted to reject record " + sequence + ", and no majority has yet"
                 : failure.describe();
@@ -176,12 +190,23 @@ public final class PoisonWatch {
         if (halt.isPassedByOthers()) {
             return Optional.of("the record's output has been certified");
         }
-        if (poisoned.containsKey(sequence) && !poisoned.get(sequence).canBeRejected()) {
-            return Optional.of("the sequencers have acted on a record of this kind, so it needs a mended binary");
+        FailedRecord failure = poisoned.get(sequence);
+        if (failure != null && !Core.canReject(failure.kind(), failure.writerId(), gate.clusterVersion())) {
+            return Optional.of("before cluster version 5, a record of this kind needs a mended binary");
         }
-        if (!hasNeverApplied(sequence)) {
-            return Optional.of("it may have attested the record, whose output may then have been certified");
+        if (!halt.hasReadToTheEnd()) {
+            return Optional.of("it is still reading what follows the record");
         }
-        return halt.hasReadToTheEnd() ? Optional.empty() : Optional.of("it is still reading what follows the record");
+        return hasNeverApplied(sequence) || recentLivesStayedBefore(sequence)
+                ? Optional.empty()
+                : Optional.of("it may have attested the record, whose output may then have been certified");
+    }
+
+    /** The sequence names the lives that could have applied it, among them any that ran elsewhere or on an older release. */
+    private boolean recentLivesStayedBefore(long sequence) {
+        Optional<Integer> before = gate.incarnationOf(node.config().id());
+        Set<Integer> incarnations = new HashSet<>(halt.laterLives());
+        before.ifPresent(incarnations::add);
+        return before.isPresent() && sequence > highestApplied && lives.stayedBefore(sequence, incarnations);
     }
 }

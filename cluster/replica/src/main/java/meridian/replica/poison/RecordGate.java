@@ -1,10 +1,14 @@
 package meridian.replica.poison;
 
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import meridian.core.Core;
+import meridian.core.view.NodeView;
 import org.agrona.DirectBuffer;
 
 /** Stops one core before each record that is in doubt, until {@link PoisonWatch} lets it pass or rejects it. For the core's thread. */
@@ -18,6 +22,8 @@ public final class RecordGate {
     private volatile long clearedThrough;
     private volatile long waitingAt;
     private volatile int[] witnesses;
+    private volatile int clusterVersion;
+    private volatile List<NodeView> announcedWitnesses = List.of();
     private volatile long missedRejection;
     private volatile FailedRecord failure;
 
@@ -46,6 +52,13 @@ public final class RecordGate {
         if (rejected.contains(sequence)) {
             core.reject(sequence);
         } else if (sequence > clearedThrough) {
+            if (waitingAt != sequence) {
+                clusterVersion = core.control().version().active();
+                announcedWitnesses = IntStream.of(witnesses)
+                        .mapToObj(core.control()::node)
+                        .filter(Objects::nonNull)
+                        .toList();
+            }
             waitingAt = sequence;
             return false;
         }
@@ -88,6 +101,19 @@ public final class RecordGate {
 
     int[] witnesses() {
         return witnesses;
+    }
+
+    /** Just before the record at which the core stands. */
+    int clusterVersion() {
+        return clusterVersion;
+    }
+
+    /** The last that a witness had announced by then. */
+    Optional<Integer> incarnationOf(int nodeId) {
+        return announcedWitnesses.stream()
+                .filter(node -> node.id() == nodeId)
+                .map(NodeView::incarnation)
+                .findAny();
     }
 
     void clear(long sequence) {

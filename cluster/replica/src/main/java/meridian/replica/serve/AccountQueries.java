@@ -50,7 +50,9 @@ record AccountQueries(Core core, SessionView asker, Reports reports) {
     private boolean mayKnow(int accountId) {
         return asker.kind() == SessionKind.Operator
                 || accountId == asker.accountId()
-                || (asker.kind() == SessionKind.Trader && core.parentOf(accountId) == asker.accountId())
+                || (asker.kind() == SessionKind.Trader
+                        && asker.keyNonce() == 0
+                        && core.parentOf(accountId) == asker.accountId())
                 || (asker.kind() == SessionKind.Clearing
                         && core.firmOf(asker.id()).id() == core.clearingFirmOf(accountId));
     }

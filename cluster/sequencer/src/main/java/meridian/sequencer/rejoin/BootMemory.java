@@ -1,26 +1,17 @@
 package meridian.sequencer.rejoin;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
-import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import meridian.platform.Node;
+import meridian.platform.disk.BootPages;
 import meridian.platform.disk.SharedDisk;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -40,7 +31,6 @@ public final class BootMemory {
 
     private static final Logger LOG = LoggerFactory.getLogger(BootMemory.class);
     private static final String PREFIX = "meridian-sequencer-";
-    private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
     private static final long BROKEN = 0;
     private static final int TERM_BITS = 16;
 
@@ -49,8 +39,8 @@ public final class BootMemory {
     private static final int TERM = 16;
     /** One word, so that a kill never leaves half of it: an entry's index, and the low bits of its term. */
     private static final int SYNCED = 24;
-    /** From here on, the node's directory. */
-    private static final int OWNER = 32;
+
+    private static final int BYTES = 32;
 
     private final UnsafeBuffer words;
     private final Optional<Path> sealOnDisk;
@@ -81,7 +71,7 @@ public final class BootMemory {
 
     /** Remembers nothing, so that every start is like one after a reboot. */
     public static BootMemory none() {
-        return new BootMemory(new UnsafeBuffer(ByteBuffer.allocateDirect(OWNER)), Optional.empty(), false);
+        return new BootMemory(new UnsafeBuffer(ByteBuffer.allocateDirect(BYTES)), Optional.empty(), false);
     }
 
     /** Blocks on the disk. A member can do without, so a failure is only logged. */
@@ -89,10 +79,7 @@ public final class BootMemory {
         Path home = node.config().directory().toAbsolutePath();
         Path sealOnDisk = home.resolve("seal");
         try {
-            deleteOrphans(memory);
-            String key = Files.readString(BOOT_ID) + node.cluster().name() + " "
-                    + node.config().id() + " " + home;
-            UnsafeBuffer words = map(memory.resolve(PREFIX + UUID.nameUUIDFromBytes(bytes(key))), home);
+            UnsafeBuffer words = new BootPages(memory, PREFIX, BYTES).of(node);
             boolean intact = words.getLong(SEAL) == digest(sealOnDisk);
             return new BootMemory(words, Optional.of(sealOnDisk), intact);
         } catch (IOException | UnsupportedOperationException e) {
@@ -100,34 +87,6 @@ public final class BootMemory {
                     "nothing can be kept in {}, so a restart will need the other sequencers: {}", memory, e.toString());
             sealOnDisk.toFile().delete(); // Or it would vouch for what this process is about to outdate.
             return none();
-        }
-    }
-
-    private static UnsafeBuffer map(Path path, Path home) throws IOException {
-        try (FileChannel file = FileChannel.open(
-                path,
-                Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-            file.write(ByteBuffer.wrap(bytes(home.toString())), OWNER);
-            return new UnsafeBuffer(file.map(FileChannel.MapMode.READ_WRITE, 0, OWNER));
-        }
-    }
-
-    /** Those whose node's directory has gone. */
-    private static void deleteOrphans(Path memory) throws IOException {
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(memory, PREFIX + "*")) {
-            for (Path file : files) {
-                try {
-                    byte[] all = Files.isRegularFile(file, NOFOLLOW_LINKS) ? Files.readAllBytes(file) : new byte[0];
-                    if (all.length > OWNER
-                            && Files.notExists(
-                                    Path.of(new String(all, OWNER, all.length - OWNER, StandardCharsets.UTF_8)))) {
-                        Files.delete(file);
-                    }
-                } catch (IOException | InvalidPathException anotherUsers) {
-                    continue;
-                }
-            }
         }
     }
 

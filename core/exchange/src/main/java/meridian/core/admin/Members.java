@@ -8,6 +8,7 @@ import meridian.core.state.Accounts;
 import meridian.core.state.Footprint;
 import meridian.core.state.Listeners;
 import meridian.core.state.Logins;
+import meridian.core.state.RejectedRecords;
 import meridian.core.state.RequestEnds;
 import meridian.core.state.Session;
 import meridian.core.state.Sessions;
@@ -52,6 +53,7 @@ public final class Members {
     private final Sessions sessions;
     private final Logins logins;
     private final Timelines timelines;
+    private final RejectedRecords rejected;
     private final StreamEnds responseEnds;
     private final RequestEnds requestEnds;
     private final Footprint footprint;
@@ -71,6 +73,7 @@ public final class Members {
         this.sessions = state.sessions;
         this.logins = state.logins;
         this.timelines = state.timelines;
+        this.rejected = state.rejectedRecords;
         this.responseEnds = state.responseEnds;
         this.requestEnds = state.requestEnds;
         this.footprint = state.footprint;
@@ -300,7 +303,7 @@ public final class Members {
         boolean followsALoss = timelines.followsALoss(timelines.current());
         sessions.forEach(id -> {
             session.moveTo(id).setOutdated(logins.isLoggedIn(logins.check(id)));
-            if (version.finalised() >= 4 && session.kind() == SessionKind.Trader) {
+            if (version.finalised() >= 4 && session.kind() == SessionKind.Trader && !rejected.includePresent(venue)) {
                 requestEnds.record(session, timelines.current() - 1);
             }
             if (followsALoss) {
@@ -315,7 +318,7 @@ public final class Members {
 
     public void onLogout(int sessionId) {
         if (session.find(sessionId) && logins.isLoggedIn(logins.check(sessionId))) {
-            if (session.cancelsOnDisconnect()) {
+            if (session.cancelsOnDisconnect() && !rejected.includePresent(venue)) {
                 cancels.ofSession(session, CancelReason.Disconnected);
             }
             logOut();

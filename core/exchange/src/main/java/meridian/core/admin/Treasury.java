@@ -3,6 +3,7 @@ package meridian.core.admin;
 import java.nio.charset.StandardCharsets;
 import meridian.core.state.Account;
 import meridian.core.state.Assets;
+import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.Transfer;
 import meridian.core.state.Transfers;
@@ -68,13 +69,14 @@ public final class Treasury {
     }
 
     /** What could be withdrawn can be moved. The money stays in the venue, so neither the cover nor a freeze of the whole venue matters. */
-    public RejectReason onMoveFunds(int sendersAccount, MoveFundsDecoder request) {
+    public RejectReason onMoveFunds(Session sender, MoveFundsDecoder request) {
         if (state.version.finalised() < 4) {
             return RejectReason.FeatureNotActive;
         }
         int from = request.fromAccountId();
         int to = request.toAccountId();
-        if (!controls(sendersAccount, from) || !controls(sendersAccount, to)) {
+        boolean isKey = state.version.active() >= 5 && state.logins.keyNonce(sender.id()) != 0;
+        if (isKey || !controls(sender.account(), from) || !controls(sender.account(), to)) {
             return RejectReason.NotPermitted;
         }
         RejectReason refusal = checkAmount(request.assetId(), request.amount());

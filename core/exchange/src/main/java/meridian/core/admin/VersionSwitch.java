@@ -32,6 +32,9 @@ public final class VersionSwitch {
         if (wanted < version.active() && !canHoldTheState(wanted)) {
             return RejectReason.VersionInUse;
         }
+        if (wanted == 5 && version.active() < 5 && !state.footprint.fitsVersionFive()) {
+            return RejectReason.VenueFull;
+        }
         if (wanted != version.active()) {
             version.activate(wanted, state.venue.sequence());
             state.passing.clearFor(version);

@@ -25,6 +25,8 @@ public final class Auction extends Cursor {
     private static final Column[] NEXT_ROW = Stream.of("nextBid", "nextAsk")
             .map(name -> LAYOUT.derived(name, Layout.ROW_BITS))
             .toArray(Column[]::new);
+    /** The part of the total that is not shown. */
+    static final Column[] HIDDEN = LAYOUT.numbers("hidden", 2);
 
     private final Auctions table;
     private final Orders orders;
@@ -62,6 +64,7 @@ public final class Auction extends Cursor {
         set(EXECUTED, 0);
         for (int sells = 0; sells < 2; sells++) {
             set(TOTAL[sells], 0);
+            set(HIDDEN[sells], 0);
             set(LAST_PRICE[sells], 0);
         }
         setCounting(true, firstBid, firstAsk);
@@ -78,14 +81,20 @@ public final class Auction extends Cursor {
     }
 
     /** Adds in a side's next order, and goes on to the one behind it. */
-    public void count(Order next, int behind) {
-        add(TOTAL[next.sells()], next.open());
+    public void count(Order next, long shown, long hidden, int behind) {
+        add(TOTAL[next.sells()], shown + hidden);
+        add(HIDDEN[next.sells()], hidden);
         set(LAST_PRICE[next.sells()], next.price());
         setNext(next.sells(), behind);
     }
 
     public long total(BookSide side) {
         return get(TOTAL[side.sells()]);
+    }
+
+    /** By how much the side's total is more than the other's, as far as that gives no iceberg away. */
+    public long shownSurplus(BookSide side) {
+        return Math.max(0, total(side) - get(HIDDEN[side.sells()]) - total(side.opposite()));
     }
 
     public long lastPrice(BookSide side) {

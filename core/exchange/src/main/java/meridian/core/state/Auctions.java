@@ -15,6 +15,7 @@ public final class Auctions extends DenseTable {
         super(state.store, Auction.LAYOUT);
         this.state = state;
         this.auction = new Auction(this, state.orders);
+        state.passing.add(this, Auction.HIDDEN);
     }
 
     public void begin(Instrument book, long millis) {

@@ -31,6 +31,10 @@ public final class Footprint extends DenseTable {
     private static final long REQUEST_END_BYTES = 32;
     private static final long ACCOUNT_ID_BYTES = 168;
     private static final long SESSION_ID_BYTES = 256;
+    /** From version 5: a sub-account's row. */
+    private static final long MORE_ACCOUNT_ID_BYTES = 32;
+    /** From version 5: its rows for FIX, its horizon of nonces and its newest request end. */
+    private static final long MORE_SESSION_ID_BYTES = 288;
 
     private static final long SLAB_BYTES = 131_072;
     /** For the tables that are only begun. Each asset and each perpetual adds one. */
@@ -249,7 +253,19 @@ public final class Footprint extends DenseTable {
                 + ACCOUNT_BYTES * accounts
                 + SLAB_BYTES * slabs
                 + ACCOUNT_ID_BYTES * state.accounts.highestRow()
-                + SESSION_ID_BYTES * state.sessions.highestRow();
+                + SESSION_ID_BYTES * state.sessions.highestRow()
+                + (activeVersion >= 5 ? moreBytesOfIds() : 0);
+    }
+
+    private long moreBytesOfIds() {
+        return MORE_ACCOUNT_ID_BYTES * state.accounts.highestRow()
+                + MORE_SESSION_ID_BYTES * state.sessions.highestRow();
+    }
+
+    /** Version 5 counts more for the same state. This says whether every account could still place an order under it. */
+    public boolean fitsVersionFive() {
+        long claims = Math.max(0, holdings() + state.openOrders.bringingBalances() - mostHoldings);
+        return fitsForTrader(true, moreBytesOfIds() + HOLDING_BYTES * claims);
     }
 
     private void raise(Column most, int count) {

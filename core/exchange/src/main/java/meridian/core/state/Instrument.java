@@ -115,8 +115,10 @@ public final class Instrument extends Terms {
         return isOpen() || status() == InstrumentStatus.Auction;
     }
 
-    public boolean takesCancels() {
-        return isOpen() || (status() != InstrumentStatus.Halted && status() != InstrumentStatus.Uncrossing);
+    public boolean takesCancels(Version version) {
+        return isOpen()
+                || ((status() != InstrumentStatus.Halted || version.active() >= 5)
+                        && status() != InstrumentStatus.Uncrossing);
     }
 
     public boolean isInAuction() {

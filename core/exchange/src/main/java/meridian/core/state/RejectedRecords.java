@@ -24,4 +24,9 @@ public final class RejectedRecords extends DenseTable {
                 .mapToLong(row -> get(check(row), SEQUENCE))
                 .toArray();
     }
+
+    /** Whether the record that is being applied is one. */
+    public boolean includePresent(Venue venue) {
+        return highestRow() != 0 && get(check(highestRow()), SEQUENCE) == venue.sequence();
+    }
 }

@@ -113,11 +113,11 @@ public final class Ticket {
         state.openOrders.addIfReducing(this);
     }
 
-    /** Makes an order of the venue's own for an account, which reserves nothing. The account's main session hears of it. */
-    public void impose(int accountId, Instrument perpetual, Side side, long price, long quantity) {
+    /** Makes an order of the venue's own for an account, which reserves nothing. The account's main session hears of it. Before version 5 it takes the record's number for its ID. */
+    public void impose(long orderId, int accountId, Instrument perpetual, Side side, long price, long quantity) {
         session.moveTo(state.listeners.mainSession(account.moveTo(accountId)));
         prepare(perpetual.side(side));
-        create(price);
+        create(state.version.active() >= 5 ? orderId : state.venue.sequence(), price);
         order.setOpen(quantity);
     }
 

@@ -7,10 +7,13 @@ import meridian.core.state.Auctions;
 import meridian.core.state.BookSide;
 import meridian.core.state.Books;
 import meridian.core.state.Instrument;
+import meridian.core.state.Instruments;
 import meridian.core.state.Order;
 import meridian.core.state.State;
 import meridian.core.state.Venue;
+import meridian.core.state.Version;
 import meridian.core.wire.Feed;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.Side;
 
 /**
@@ -22,6 +25,8 @@ final class AuctionCounts implements FollowUp {
     private static final long PAUSE_NANOS = 500_000_000;
 
     private final Venue venue;
+    private final Version version;
+    private final Instruments instruments;
     private final Auctions auctions;
     private final Books books;
     private final Cancels cancels;
@@ -32,6 +37,8 @@ final class AuctionCounts implements FollowUp {
 
     AuctionCounts(State state, Cancels cancels, Feed feed) {
         this.venue = state.venue;
+        this.version = state.version;
+        this.instruments = state.instruments;
         this.auctions = state.auctions;
         this.books = state.books;
         this.cancels = cancels;
@@ -85,9 +92,9 @@ final class AuctionCounts implements FollowUp {
         } else if (priced && reachesPrice(asks, ask)) {
             count(ask);
         } else {
-            long wanted = priced ? auction.total(bids) : 0;
-            long offered = priced ? auction.total(asks) : 0;
-            feed.auctionUpdated(bids.instrument, auction, Math.min(wanted, offered), wanted - offered);
+            long volume = priced ? Math.min(auction.total(bids), auction.total(asks)) : 0;
+            long imbalance = priced ? auction.shownSurplus(bids) - auction.shownSurplus(asks) : 0;
+            feed.auctionUpdated(bids.instrument, auction, volume, imbalance);
             auction.finishCount(venue.nowNanos() + PAUSE_NANOS);
         }
         return WORK_OF_AN_ITEM;
@@ -105,7 +112,10 @@ final class AuctionCounts implements FollowUp {
         return auction.next(side) != NONE && side.reaches(next.price(), auction.price());
     }
 
+    /** Only the closing count has icebergs' reserves, since they then trade. */
     private void count(Order next) {
-        auction.count(next, books.behind(next));
+        long shown = version.active() >= 5 ? next.shown() : next.open();
+        boolean closes = instruments.listed(next.instrument()).status() == InstrumentStatus.Uncrossing;
+        auction.count(next, shown, closes ? next.open() - shown : 0, books.behind(next));
     }
 }

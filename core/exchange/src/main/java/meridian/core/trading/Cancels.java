@@ -14,22 +14,20 @@ import meridian.core.state.Selection;
 import meridian.core.state.State;
 import meridian.core.state.Tags;
 import meridian.core.state.Ticket;
+import meridian.core.state.Version;
 import meridian.core.store.Table;
 import meridian.core.wire.CancelRequest;
 import meridian.core.wire.Output;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.RejectReason;
-import meridian.protocol.sbe.Side;
 
 /** Ends orders. */
 public final class Cancels {
     private static final Predicate<Order> EVERY_ORDER = order -> true;
-    private static final Predicate<Order> PLAIN = order -> !order.isWaiting() && !order.isReduceOnly();
-    private static final Predicate<Order> PLAIN_BID = PLAIN.and(order -> order.side() == Side.Buy);
-    private static final Predicate<Order> PLAIN_ASK = PLAIN.and(order -> order.side() == Side.Sell);
 
     private final OpenOrders openOrders;
+    private final Version version;
     private final Pairs pairs;
     private final Books books;
     private final Tags tags;
@@ -38,9 +36,11 @@ public final class Cancels {
     private final Output output;
     private final Ticket selected;
     private final Selection selection;
+    private final FurthestReduceOnly furthest;
 
     Cancels(State state, Risk risk, Output output) {
         this.openOrders = state.openOrders;
+        this.version = state.version;
         this.pairs = state.pairs;
         this.books = state.books;
         this.tags = state.tags;
@@ -49,6 +49,7 @@ public final class Cancels {
         this.output = output;
         this.selected = new Ticket(state);
         this.selection = new Selection(state);
+        this.furthest = new FurthestReduceOnly(state);
     }
 
     /** The ticket holds only the sender's session and account so far. */
@@ -56,9 +57,13 @@ public final class Cancels {
         return ticket.pickUpOwn(request.orderRef()) ? onRequest(ticket, clientOrderId) : RejectReason.UnknownOrder;
     }
 
+    boolean areTakenBy(Instrument book) {
+        return book.takesCancels(version);
+    }
+
     /** For an order that has been picked up. */
     RejectReason onRequest(Ticket ticket, long clientOrderId) {
-        if (!ticket.instrument().takesCancels()) {
+        if (!areTakenBy(ticket.instrument())) {
             return RejectReason.InstrumentNotOpen;
         }
         cancel(ticket, clientOrderId, CancelReason.Requested);
@@ -72,15 +77,6 @@ public final class Cancels {
             cancelSelection(reason);
         }
         return count;
-    }
-
-    /** Makes way for a stop. It looks at a session's oldest orders on that side's book, up to a limit, and returns at how many. */
-    int plainOn(BookSide side, Account account, int session, int limit) {
-        selection.of(side.sells() == 1 ? PLAIN_ASK : PLAIN_BID);
-        int looked =
-                openOrders.selectOfSession(account, session, side.instrument.id(), Long.MAX_VALUE, limit, selection);
-        cancelSelection(CancelReason.ReduceOnly);
-        return looked;
     }
 
     /** Cancels the orders that would have no meaning under those rules. */
@@ -99,7 +95,21 @@ public final class Cancels {
     /** Reduce-only orders may rest only while all the orders on their side together could do no more than close. */
     void trim(Account account, Position position, BookSide side, CancelReason reason) {
         if (position.reducing(side) > 0 && position.open(side) > position.opposite(side)) {
-            reduceOnly(account, side, reason);
+            if (version.active() >= 5) {
+                furthestFirst(account, position, side, reason);
+            } else {
+                reduceOnly(account, side, reason);
+            }
+        }
+    }
+
+    private void furthestFirst(Account account, Position position, BookSide side, CancelReason reason) {
+        // The position's row can go with its last order.
+        long excess = position.open(side) - position.opposite(side);
+        for (int row; excess > 0 && (row = furthest.of(account, side)) != Table.NONE; ) {
+            selected.pickUp(row);
+            excess -= selected.order.open();
+            cancel(selected, Responses.UNSOLICITED, reason);
         }
     }
 

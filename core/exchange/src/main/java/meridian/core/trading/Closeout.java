@@ -12,6 +12,7 @@ import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
 import meridian.core.wire.Responses;
+import meridian.protocol.ImposedOrders;
 import meridian.protocol.sbe.Side;
 
 /** The venue's order for one position of an account in liquidation: its limit, how much it needs, and the penalty. */
@@ -38,7 +39,8 @@ final class Closeout {
     void begin(int account, Instrument perpetual, Totals exact) {
         long size = state.positions.size(account, perpetual.id());
         Side side = Sides.closing(size);
-        ticket.impose(account, perpetual, side, 0, Math.abs(size));
+        ticket.impose(
+                ImposedOrders.ofLiquidation(state.venue.executions() + 1), account, perpetual, side, 0, Math.abs(size));
         others.copy(exact);
         others.countAlone(perpetual, ticket.position, -1);
         room = room(perpetual, exact);

@@ -60,7 +60,7 @@ public final class MassCancels {
             if (instrument == null) {
                 return RejectReason.UnknownInstrument;
             }
-            if (!instrument.takesCancels()) {
+            if (!cancels.areTakenBy(instrument)) {
                 return RejectReason.InstrumentNotOpen;
             }
         }

@@ -28,12 +28,13 @@ import meridian.protocol.sbe.TimeInForce;
 /** Checks new orders and replaces, in the order of docs/rules.md. A check or a handler returns null if all is well. */
 public final class OrderEntry {
     /** On one position. It bounds the work of trimming them. */
-    private static final int MAX_REDUCE_ONLY = 100;
+    static final int MAX_REDUCE_ONLY = 100;
 
     private static final int ORDERS_OF_A_LARGE_ACCOUNT = 100;
     private static final long USUAL_LIFETIME_NANOS = 1_500_000_000;
 
     final StopEntry stops;
+    final DisplacedOrders displaced;
 
     private final Venue venue;
     private final Version version;
@@ -65,6 +66,7 @@ public final class OrderEntry {
         this.voids = new VoidOrders(state);
         this.responses = responses;
         this.breach = responses.breach;
+        this.displaced = new DisplacedOrders(state, risk, cancels);
         this.stops = new StopEntry(state, this, risk, responses);
     }
 
@@ -104,21 +106,40 @@ public final class OrderEntry {
         long reservedMark = Risk.reservedMark(ticket, price, mayRest);
         long hold = Risk.hold(side, price, reservedMark, quantity);
         refusal = risk.check(ticket, price, quantity, hold, reduceOnly, mayRest);
+        if (refusal != null && reduceOnly && !mayRest && isBlockedByPlainOrders(ticket, quantity)) {
+            // They would open a position once this order has closed it, so it can count as closing only if they go.
+            breach.forget();
+            matching.charge(ticket, displaced.addPlain(ticket) / FollowUps.WORK_OF_A_MEETING);
+            refusal = risk.check(ticket, price, quantity, hold, true, false);
+        }
         if (refusal == null) {
             refusal = timeInForce == TimeInForce.FillOrKill
                     ? checkFillOrKill(ticket, price, request)
                     : checkPostOnly(side, price, timeInForce);
         }
         if (refusal != null) {
+            displaced.keep();
             return refusal;
         }
-
+        if (reduceOnly) {
+            displaced.cancel();
+        }
         ticket.create(price);
         footprint.countOrder(ticket, mayRest);
         ticket.order.setOrigin(ticket.session.id(), clientOrderId, timeInForce, request.selfTradeRule());
         ticket.order.setConditions(reduceOnly, request.displayQuantity());
         risk.reserve(ticket, quantity, reservedMark, hold);
         return null;
+    }
+
+    private boolean isBlockedByPlainOrders(Ticket ticket, long quantity) {
+        return version.active() >= 5
+                && onlyReduces(ticket, quantity)
+                && !Risk.isClosing(ticket.position, ticket.side(), quantity);
+    }
+
+    private static boolean onlyReduces(Ticket ticket, long quantity) {
+        return quantity > 0 && quantity <= ticket.position.opposite(ticket.side());
     }
 
     public RejectReason onReplace(Ticket ticket, long clientOrderId, ReplaceRequest request) {
@@ -230,10 +251,13 @@ public final class OrderEntry {
     }
 
     /** A closing order stays near the mark, so that any healthy account can afford it. */
-    static long marketPrice(Ticket ticket, long quantity) {
+    long marketPrice(Ticket ticket, long quantity) {
         Instrument instrument = ticket.instrument();
         BookSide side = ticket.side();
-        return instrument.isPerpetual() && Risk.isClosing(ticket.position, side, quantity)
+        return instrument.isPerpetual()
+                        && (version.active() >= 5
+                                ? onlyReduces(ticket, quantity)
+                                : Risk.isClosing(ticket.position, side, quantity))
                 ? side.edge(Math.min(instrument.bandBps(), instrument.maintenanceMarginBps() / 2))
                 : side.bandEdge();
     }
@@ -339,6 +363,9 @@ public final class OrderEntry {
         Instrument instrument = side.instrument;
         if (!instrument.takesOrders()) {
             return RejectReason.InstrumentNotOpen;
+        }
+        if (total <= order.filled() && total > 0 && version.active() >= 5) {
+            return null; // It only cancels what is left.
         }
         RejectReason refusal = checkTerms(side, price, price, total, order.isReduceOnly(), true);
         if (refusal == null) {

@@ -14,6 +14,7 @@ import meridian.core.state.Ticket;
 import meridian.core.wire.ClearingReports;
 import meridian.core.wire.Output;
 import meridian.core.wire.Responses;
+import meridian.protocol.ImposedOrders;
 import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.Side;
@@ -90,7 +91,13 @@ final class Settlement {
 
     /** Settles an execution that the account did not ask for, reported as a whole order of the venue's making. */
     void impose(Instrument perpetual, int account, Side side, Liquidity liquidity) {
-        imposed.impose(account, perpetual, side, execution.price(), execution.quantity());
+        imposed.impose(
+                ImposedOrders.ofSingleFill(execution.id()),
+                account,
+                perpetual,
+                side,
+                execution.price(),
+                execution.quantity());
         settle(imposed, liquidity, 0);
         imposed.finish();
         ChangeCause cause = liquidity == Liquidity.Settlement ? ChangeCause.Settlement : ChangeCause.Deleveraging;

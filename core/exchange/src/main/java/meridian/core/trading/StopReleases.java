@@ -3,7 +3,6 @@ package meridian.core.trading;
 import meridian.core.state.BookSide;
 import meridian.core.state.Footprint;
 import meridian.core.state.Instrument;
-import meridian.core.state.Logins;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.State;
@@ -20,7 +19,6 @@ final class StopReleases implements FollowUp {
     private static final int WORK_OF_A_RELEASE = 10;
 
     private final Version version;
-    private final Logins logins;
     private final Stops stops;
     private final StopQueues queues;
     private final Footprint footprint;
@@ -28,6 +26,7 @@ final class StopReleases implements FollowUp {
     private final Risk risk;
     private final Matching matching;
     private final Cancels cancels;
+    private final DisplacedOrders displaced;
     private final VoidOrders voids;
     private final Responses responses;
     private final Ticket ticket;
@@ -35,7 +34,6 @@ final class StopReleases implements FollowUp {
 
     StopReleases(State state, OrderEntry entry, Risk risk, Matching matching, Cancels cancels, Responses responses) {
         this.version = state.version;
-        this.logins = state.logins;
         this.stops = state.stops;
         this.queues = state.stopQueues;
         this.footprint = state.footprint;
@@ -43,6 +41,7 @@ final class StopReleases implements FollowUp {
         this.risk = risk;
         this.matching = matching;
         this.cancels = cancels;
+        this.displaced = entry.displaced;
         this.voids = new VoidOrders(state);
         this.responses = responses;
         this.ticket = new Ticket(state);
@@ -67,16 +66,28 @@ final class StopReleases implements FollowUp {
         }
         int work = WORK_OF_A_RELEASE;
         if (order.isReduceOnly()) {
-            work += version.active() >= 5 && (wouldDisplaceNeedlessly() || isBlockedByPlainOrders()) ? makeWay() : 0;
+            work += version.active() >= 5 ? makeWay() : 0;
             fitToPosition();
         }
-        RejectReason refusal = open();
+        RejectReason refusal = check();
+        if (refusal == null) {
+            displaced.cancel();
+            open();
+        } else {
+            displaced.keep();
+        }
         responses.triggered(ticket, refusal);
         if (refusal != null) {
             cancels.cancel(ticket, Responses.UNSOLICITED, CancelReason.TriggerRefused);
             return work;
         }
         return work + FollowUps.WORK_OF_A_MEETING * matching.matchReleased(ticket);
+    }
+
+    /** Returns its work. */
+    private int makeWay() {
+        displaced.addReduceOnly(ticket, ticket.position.opposite(ticket.side()) - order.open());
+        return wouldDisplaceNeedlessly() || isBlockedByPlainOrders() ? displaced.addPlain(ticket) : 0;
     }
 
     /** Other reduce-only orders may be stop-losses too, so they must not be cancelled for the sake of plain ones. */
@@ -97,21 +108,9 @@ final class StopReleases implements FollowUp {
         if (order.mayRest()) {
             return true;
         }
-        long price = order.price() == 0 ? OrderEntry.marketPrice(ticket, quantity) : order.price();
+        long price = order.price() == 0 ? entry.marketPrice(ticket, quantity) : order.price();
         long hold = Risk.hold(side, price, Risk.reservedMark(ticket, price, false), quantity);
         return risk.check(ticket, price, quantity, hold, true, false) != null;
-    }
-
-    /** Returns its work. */
-    private int makeWay() {
-        int looked = 0;
-        for (int id = ticket.account.firstSession();
-                id != 0 && looked < MassCancels.ORDERS_PER_RECORD;
-                id = logins.nextOfAccount(id)) {
-            looked += cancels.plainOn(ticket.side(), ticket.account, id, MassCancels.ORDERS_PER_RECORD - looked);
-        }
-        ticket.pickUp(order.row());
-        return looked;
     }
 
     /** The position may have shrunk since the stop was placed, and it is there to close whatever is left. */
@@ -121,18 +120,20 @@ final class StopReleases implements FollowUp {
         long most = position.opposite(side) - (order.mayRest() ? position.open(side) - position.reducing(side) : 0);
         if (most > 0) {
             order.setOpen(Math.min(order.open(), most));
-            if (order.mayRest() && position.reducing(side) + order.open() > most) {
+            if (order.mayRest() && version.active() >= 5) {
+                displaced.addReduceOnly(ticket, most - order.open());
+            } else if (order.mayRest() && position.reducing(side) + order.open() > most) {
                 cancels.reduceOnly(ticket.account, side, CancelReason.ReduceOnly);
             }
         }
     }
 
-    private RejectReason open() {
+    private RejectReason check() {
         BookSide side = ticket.side();
         long quantity = order.open();
         long priceForMinimum = order.price();
         if (order.price() == 0) {
-            order.setPrice(OrderEntry.marketPrice(ticket, quantity));
+            order.setPrice(entry.marketPrice(ticket, quantity));
             priceForMinimum = OrderEntry.firstPrice(side, order.price());
         }
         RejectReason refusal = checkAllButRisk(priceForMinimum);
@@ -141,13 +142,18 @@ final class StopReleases implements FollowUp {
         }
         long reservedMark = Risk.reservedMark(ticket, order.price(), order.mayRest());
         long hold = Risk.hold(side, order.price(), reservedMark, quantity);
-        refusal = risk.check(ticket, order.price(), quantity, hold, order.isReduceOnly(), order.mayRest());
-        if (refusal == null) {
-            ticket.endWait();
-            footprint.countOrder(ticket, false);
-            risk.reserve(ticket, quantity, reservedMark, hold);
-        }
-        return refusal;
+        return risk.check(ticket, order.price(), quantity, hold, order.isReduceOnly(), order.mayRest());
+    }
+
+    private void open() {
+        long reservedMark = Risk.reservedMark(ticket, order.price(), order.mayRest());
+        ticket.endWait();
+        footprint.countOrder(ticket, false);
+        risk.reserve(
+                ticket,
+                order.open(),
+                reservedMark,
+                Risk.hold(ticket.side(), order.price(), reservedMark, order.open()));
     }
 
     private RejectReason checkAllButRisk(long priceForMinimum) {
@@ -167,7 +173,7 @@ final class StopReleases implements FollowUp {
                 order.mayRest() && !closesAll,
                 true,
                 true);
-        if (refusal == null && order.isReduceOnly() && order.mayRest()) {
+        if (refusal == null && order.isReduceOnly() && order.mayRest() && !displaced.hasReduceOnly()) {
             refusal = entry.checkRoomToReduce(ticket.account, ticket.instrument());
         }
         return refusal != null ? refusal : entry.checkMemory(ticket, false);

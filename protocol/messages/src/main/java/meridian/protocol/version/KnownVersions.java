@@ -172,6 +172,9 @@ public final class KnownVersions {
             .withState("timeline.missedNanos")
             .withState("timeline.measured")
             .withState("timeline.stillBehind")
+            // Icebergs in auctions.
+            .withState("auction.hidden0")
+            .withState("auction.hidden1")
             // A parent's block.
             .withState("subAccount.blockedWithParent");
 

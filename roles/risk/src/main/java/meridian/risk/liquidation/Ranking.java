@@ -108,9 +108,13 @@ final class Ranking {
         takes++;
         handedOut = 0;
         int end = Math.min(holders, firstByScore + MOST_PASSED_OVER);
-        for (int place = firstByScore; place < end; place++) {
+        int firstPromised = handOuts.firstPlaceIfFew(holders);
+        for (int place = Math.min(firstByScore, firstPromised); place < end; place++) {
             placeThrough(place);
             offer(place, size / SMALLEST_SHARE, Math.max(least, most), names);
+            if (place >= firstPromised) {
+                nameAgain(place, size / SMALLEST_SHARE, names);
+            }
             if (areEnough(names, least, fillInOrder)) {
                 return;
             }
@@ -138,6 +142,14 @@ final class Ranking {
             promised[place] += quantity;
             handOuts.add(place, quantity);
             handedOut += quantity;
+            namedIn[place] = takes;
+            names.addInt(accountIds[place]);
+        }
+    }
+
+    /** The book may take the proposal to which it was handed out. If not, the core passes over it. */
+    private void nameAgain(int place, long tooLittle, IntArrayList names) {
+        if (promised[place] > 0 && namedIn[place] != takes && side.heldBy(holdings, accountIds[place]) > tooLittle) {
             namedIn[place] = takes;
             names.addInt(accountIds[place]);
         }

@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import meridian.core.Core;
 import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.MessageHeaderEncoder;
@@ -23,6 +24,7 @@ import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.RejectionVoteEncoder;
+import meridian.protocol.sbe.TimelineStartedDecoder;
 import meridian.reference.check.Messages;
 import meridian.reference.generate.Feature;
 import meridian.reference.generate.SequenceGenerator;
@@ -120,13 +122,13 @@ final class Duel {
     }
 
     /** As if it were poisoned, and every witness had voted against it. */
-    private void reject(long sequence) {
+    private void reject(long sequence, long timelineId) {
         UnsafeBuffer vote =
                 new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + RejectionVoteEncoder.BLOCK_LENGTH]);
         new RejectionVoteEncoder()
                 .wrapAndApplyHeader(vote, 0, new MessageHeaderEncoder())
                 .recordSequence(sequence)
-                .timelineId(model.timelineId());
+                .timelineId(timelineId);
         for (int witness : model.witnesses()) {
             model.votes().onRecord(sequence + 1, 0, RecordKind.SERVICE, witness, vote, 0, vote.capacity());
         }
@@ -149,7 +151,21 @@ final class Duel {
                 && sequence > OPENING_RECORDS
                 && (kind == RecordKind.REQUEST || kind == RecordKind.TICK)
                 && chance.nextInt(REJECT_ONE_IN) == 0) {
-            reject(sequence);
+            reject(sequence, model.timelineId());
+        } else if (seed >= SequenceGenerator.VERSION_FIVE
+                && sequence > OPENING_RECORDS
+                && kind != RecordKind.REQUEST
+                && chance.nextInt(10) == 0) {
+            if (kind == RecordKind.LOGIN || kind == RecordKind.LOGOUT) {
+                reject(sequence, model.timelineId());
+            } else if (writerId == 0
+                    && length >= Envelope.MIN_REQUEST_BYTES
+                    && Envelope.templateId(payload, offset) == TimelineStartedDecoder.TEMPLATE_ID) {
+                reject(
+                        sequence,
+                        payload.getLong(
+                                offset + Envelope.HEADER_BYTES + TimelineStartedDecoder.timelineIdEncodingOffset()));
+            }
         }
         fromModel.clear();
         fromCore.clear();

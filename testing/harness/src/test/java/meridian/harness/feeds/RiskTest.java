@@ -322,13 +322,30 @@ class RiskTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "MG3: proposals that are on their way together name different holders",
-            withExceptions = AssertionError.class)
     void evenWhileThatLiquidationIsOnItsWay() {
         aLeveragedShortFacesASecondLong(110_500, 40);
 
         assertThat(venue.core.positionSize(WHALE, 1) > -190 && venue.core.positionSize(12, 1) < 0)
+                .as("the unleveraged short was taken while the leveraged one had something left")
+                .isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "MG3: so many cannot all be named again", withExceptions = AssertionError.class)
+    void howeverManyAreOnTheirWay() {
+        venue.openTrader(12, 0, 20 * 11_050);
+        for (int id = 100; id < 120; id++) {
+            venue.openTrader(id, 0, 11_050);
+            venue.trade(id, 12, 1, MID, 10);
+        }
+        venue.openTrader(14, 0, RICH);
+        venue.jumpIndex(1, 9_350);
+        venue.run(300);
+        venue.jumpIndex(1, 9_000);
+        venue.place(14, 1, Side.Buy, 9_000, 100);
+        venue.run(300);
+
+        assertThat(venue.core.positionSize(WHALE, 1) > -100 && venue.core.positionSize(12, 1) < 0)
                 .as("the unleveraged short was taken while the leveraged one had something left")
                 .isFalse();
     }

@@ -3,6 +3,7 @@ package meridian.reference.model;
 import static meridian.reference.model.Numbers.between;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.Side;
@@ -97,6 +98,13 @@ final class Account {
     }
 
     /** By ascending order ID. */
+    List<Order> reduceOnlyFurthestFirst(Instrument instrument, Side side) {
+        return reduceOnlyOrders(instrument, side).stream()
+                .sorted(Comparator.<Order>comparingLong(order -> order.buys() ? order.price : -order.price)
+                        .thenComparing(Order.BY_ID.reversed()))
+                .toList();
+    }
+
     List<Order> reduceOnlyOrders(Instrument instrument, Side side) {
         return sessions.stream()
                 .flatMap(session -> session.ordersByRef.values().stream())

@@ -2,6 +2,7 @@ package meridian.reference.model;
 
 import java.util.List;
 import java.util.stream.Stream;
+import meridian.protocol.sbe.InstrumentStatus;
 
 /** Section 16: one search for an auction's price, an order at a time. */
 final class AuctionCount {
@@ -15,9 +16,10 @@ final class AuctionCount {
     private final Tally bids;
     private final Tally asks;
 
-    private static final class Tally {
+    private final class Tally {
         final BookSide side;
         long total;
+        long hidden;
         long lastPrice;
 
         Tally(BookSide side) {
@@ -32,7 +34,10 @@ final class AuctionCount {
 
         void countNext() {
             Order order = side.nextToCount;
-            total += order.open;
+            long reserve = venue.version >= 5 ? order.open - order.shown : 0;
+            boolean indicative = book.status == InstrumentStatus.Auction;
+            total += indicative ? order.open - reserve : order.open;
+            hidden += indicative ? 0 : reserve;
             lastPrice = order.price;
             side.nextToCount = side.behind(order);
         }
@@ -50,7 +55,12 @@ final class AuctionCount {
     }
 
     long imbalance() {
-        return price == 0 ? 0 : bids.total - asks.total;
+        long whole = price == 0 ? 0 : bids.total - asks.total;
+        return whole > 0 ? Math.max(0, whole - bids.hidden) : Math.min(0, whole + asks.hidden);
+    }
+
+    void forgetWhatIsHidden() {
+        bids.hidden = asks.hidden = 0;
     }
 
     /** Returns its work. */

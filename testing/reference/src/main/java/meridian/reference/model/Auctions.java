@@ -24,7 +24,7 @@ final class Auctions {
         private long endNanos;
         private long nextCountNanos;
         /** The latest, or null. */
-        private AuctionCount count;
+        AuctionCount count;
 
         private long executedSinceCount;
     }

@@ -119,8 +119,10 @@ final class Cancelling {
         Position position = order.position;
         Side side = order.side;
         if (position.reducing(side) > 0 && position.open(side) > position.opposite(side)) {
-            for (Order other : order.account.reduceOnlyOrders(order.instrument, side)) {
-                if (other != order) {
+            for (Order other : venue.version >= 5
+                    ? order.account.reduceOnlyFurthestFirst(order.instrument, side)
+                    : order.account.reduceOnlyOrders(order.instrument, side)) {
+                if (other != order && (venue.version < 5 || position.open(side) > position.opposite(side))) {
                     cancel(other, reason);
                 }
             }

@@ -54,7 +54,7 @@ final class Delisting {
     private void close(Account account, Instrument instrument) {
         long mark = instrument.mark();
         long quantity = Math.abs(account.position(instrument).size);
-        Order order = Order.closing(venue.sequence, account, instrument, mark, quantity);
+        Order order = Order.closing(venue.imposedOrderId(false), account, instrument, mark, quantity);
         long notional = order.buys() ? instrument.up(mark, quantity) : instrument.down(mark, quantity);
         venue.delistedNotional += order.buys() ? notional : -notional;
         settlement.fillWhole(order, Liquidity.Settlement, settlement.execution(mark, quantity, notional));

@@ -199,8 +199,14 @@ public final class Exchange implements RecordHandler {
         cancelling.onRecord();
         venue.fixMessage = null;
         Session session = venue.sessions.get(writerId);
+        boolean ofTheSequencers = kind == RecordKind.SERVICE && writerId == 0;
+        boolean actedOn = ofTheSequencers || kind == RecordKind.LOGIN || kind == RecordKind.LOGOUT;
         try {
-            if (votes.reject(venue)) {
+            boolean begins = ofTheSequencers && payload.template() == TimelineStartedDecoder.TEMPLATE_ID;
+            venue.isRejected = votes.reject(
+                    venue, begins ? payload.read(new TimelineStartedDecoder()).timelineId() : venue.timelineId);
+            venue.countIf(venue.isRejected && actedOn, Case.REJECTED_RECORD_IS_READ);
+            if (venue.isRejected && !(actedOn && venue.version >= 5)) {
                 passOver(kind, session);
             } else if (kind == RecordKind.TICK) {
                 if (length == 0) {
@@ -322,11 +328,15 @@ public final class Exchange implements RecordHandler {
             venue.count(Case.TIMELINE_STARTED);
             venue.timelineId = started.timelineId();
             venue.sessions.values().forEach(session -> session.outdated = session.loggedIn);
-            venue.sessions.values().forEach(venue.memory::endRequests);
+            if (!venue.isRejected) {
+                venue.sessions.values().forEach(venue.memory::endRequests);
+                timers.onTimelineStarted(started.unmeasured());
+            }
             prices.onTimelineStarted();
             clearing.onTimelineStarted(started.cause());
-            timers.onTimelineStarted(started.unmeasured());
-            boolean says = venue.finalVersion >= 5 && payload.blockLength() >= TimelineStartedDecoder.BLOCK_LENGTH;
+            boolean says = !venue.isRejected
+                    && venue.finalVersion >= 5
+                    && payload.blockLength() >= TimelineStartedDecoder.BLOCK_LENGTH;
             venue.isTimelineMeasured = says && started.unmeasured() == Flag.No;
             venue.timelineStartNanos = venue.nowNanos;
             timers.setMissed(

@@ -148,6 +148,9 @@ final class Governance {
         } else if (wanted < venue.version) {
             rollback.finish(wanted);
         }
+        if (wanted == 5 && venue.version < 5) {
+            venue.memory.checkForVersionFive();
+        }
         moveTo(wanted);
         venue.rollingBack = false;
     }
@@ -164,6 +167,7 @@ final class Governance {
                     + ", which the model lacks");
         }
         venue.version = clusterVersion;
+        venue.memory.onVersion(clusterVersion);
     }
 
     private void checkWitnessesAndLiveNodes(Predicate<Announcement> suffices, RejectReason otherwise) {

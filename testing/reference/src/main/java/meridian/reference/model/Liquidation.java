@@ -211,7 +211,7 @@ final class Liquidation {
         Position position = account.position(instrument);
         long room = room(account, position);
         long limit = instrument.clampPrice(instrument.mark() - Long.signum(position.size) * room);
-        Order order = Order.closing(venue.sequence, account, instrument, limit, Math.abs(position.size));
+        Order order = Order.closing(venue.imposedOrderId(true), account, instrument, limit, Math.abs(position.size));
         matching.match(order, price -> wanted(order, price));
 
         boolean stalled = order.open > 0 && order.crossed() != null && wanted(order, instrument.mark()) > 0;
@@ -343,7 +343,7 @@ final class Liquidation {
         venue.count(move == 0 ? Case.DELEVERAGED_AT_MARK : Case.DELEVERAGED_BEYOND_MARK);
         long price = instrument.clampPrice(instrument.mark() + (order.buys() ? -move : move));
 
-        Order other = Order.closing(venue.sequence, counterparty, instrument, price, quantity);
+        Order other = Order.closing(venue.imposedOrderId(false), counterparty, instrument, price, quantity);
         Execution execution = settlement.execution(price, quantity, other.notionalAsMaker(quantity));
         outputs.unshownTrade(other, execution);
         settlement.fillWhole(other, Liquidity.Deleveraging, execution);

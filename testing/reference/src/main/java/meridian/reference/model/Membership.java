@@ -44,7 +44,7 @@ final class Membership {
     }
 
     void logOut(Session session) {
-        if (session.loggedIn && session.cancelOnDisconnect) {
+        if (session.loggedIn && session.cancelOnDisconnect && !venue.isRejected) {
             cancelling.cancelMany(session, Cancelling.ALL_INSTRUMENTS, CancelReason.Disconnected);
         }
         endLogin(session);

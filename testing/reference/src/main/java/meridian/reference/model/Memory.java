@@ -34,6 +34,8 @@ final class Memory {
         /** Genesis opens session 1 before any request can ask. */
         long highestSessionId = 1;
 
+        boolean fromVersionFive;
+
         long footprint() {
             return 650 * mostOrders
                     + HOLDING_BYTES * mostHoldings
@@ -46,8 +48,8 @@ final class Memory {
                     + 96 * transferTexts
                     + 256 * accounts
                     + 131_072 * (96 + assets + perpetuals)
-                    + 168 * highestAccountId
-                    + 256 * highestSessionId;
+                    + (fromVersionFive ? 200 : 168) * highestAccountId
+                    + (fromVersionFive ? 544 : 256) * highestSessionId;
         }
 
         Counts copy() {
@@ -67,12 +69,25 @@ final class Memory {
             copy.perpetuals = perpetuals;
             copy.highestAccountId = highestAccountId;
             copy.highestSessionId = highestSessionId;
+            copy.fromVersionFive = fromVersionFive;
             return copy;
         }
     }
 
     Memory(Venue venue) {
         this.venue = venue;
+    }
+
+    void onVersion(int version) {
+        counts.fromVersionFive = version >= 5;
+    }
+
+    void checkForVersionFive() {
+        Counts then = after(next -> {
+            next.fromVersionFive = true;
+            next.mostHoldings = Math.max(next.mostHoldings, holdings + gainingOrders);
+        });
+        Rejection.require(then.footprint() <= room() * 14 / 16, RejectReason.VenueFull);
     }
 
     void onHeaps(IntStream announced) {

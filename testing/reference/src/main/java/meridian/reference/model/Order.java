@@ -91,7 +91,7 @@ final class Order {
     }
 
     boolean isQuote() {
-        return id >= ID_PER_ENTRY;
+        return Numbers.between(id / ID_PER_ENTRY, 1, 20);
     }
 
     boolean waits() {

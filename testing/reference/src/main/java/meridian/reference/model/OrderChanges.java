@@ -156,14 +156,15 @@ final class OrderChanges {
         return Venue.found(session.ordersByRef.get(orderRef), RejectReason.UnknownOrder);
     }
 
-    private static Order cancellable(Order order) {
+    private Order cancellable(Order order) {
         checkAllowsCancels(order.instrument);
         return order;
     }
 
-    private static void checkAllowsCancels(Instrument instrument) {
+    private void checkAllowsCancels(Instrument instrument) {
         require(
-                instrument.status != InstrumentStatus.Halted && instrument.status != InstrumentStatus.Uncrossing,
+                (instrument.status != InstrumentStatus.Halted || venue.version >= 5)
+                        && instrument.status != InstrumentStatus.Uncrossing,
                 RejectReason.InstrumentNotOpen);
     }
 }

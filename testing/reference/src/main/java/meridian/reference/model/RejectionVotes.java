@@ -36,8 +36,8 @@ final class RejectionVotes implements RecordHandler {
     }
 
     /** Whether a majority of the present witnesses has voted against the record that the venue is at. */
-    boolean reject(Venue venue) {
-        Set<Integer> nodes = voters.isEmpty() ? null : voters.get(new Motion(venue.sequence, venue.timelineId));
+    boolean reject(Venue venue, long timelineId) {
+        Set<Integer> nodes = voters.isEmpty() ? null : voters.get(new Motion(venue.sequence, timelineId));
         return nodes != null
                 && 2 * nodes.stream().filter(venue.witnesses::contains).count() > venue.witnesses.size();
     }

@@ -28,6 +28,9 @@ final class Rollback {
         if (earlierVersion == Governance.FIRST_VERSION) {
             leaveVersionFour();
         } else {
+            venue.instruments.values().stream()
+                    .filter(book -> book.auction != null && book.auction.count != null)
+                    .forEach(book -> book.auction.count.forgetWhatIsHidden());
             venue.accounts.values().forEach(account -> account.blockedWithParent = false);
             venue.sessions.values().forEach(session -> session.firstLostReport = 0);
         }

@@ -3,7 +3,6 @@ package meridian.reference.model;
 import static meridian.reference.model.Rejection.require;
 import static meridian.reference.model.Rejection.requireAtMost;
 
-import java.util.List;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.RejectReason;
 
@@ -58,15 +57,24 @@ final class Stops {
         venue.countIf(order.partner != null, Case.PAIR_ENDED_BY_RELEASE);
         cancelling.cancelPartnerOf(order);
         openOrders.stopWaiting(order);
-        int lookedAt = venue.version >= 5 && order.reduceOnly && isObstructed(order) ? clearItsSide(order) : 0;
+        Way way = new Way(order);
+        if (venue.version >= 5 && order.reduceOnly) {
+            way.clearOfReduceOnlyBeyond(order.position.opposite(order.side));
+            if (isObstructed(order)) {
+                venue.count(order.mayRest() ? Case.WAY_MADE_FOR_RESTING_STOP : Case.WAY_MADE_FOR_IMMEDIATE_STOP);
+                way.clearOfPlainOrders();
+            }
+        }
         if (order.reduceOnly) {
-            cutToPosition(order);
+            cutToPosition(order, way);
         }
         RejectReason refusal = refusal(order);
+        way.finish(refusal == null, cancelling);
+        venue.countIf(refusal != null && !way.isEmpty(), Case.REFUSED_STOP_DISPLACES_NOTHING);
         outputs.triggered(order, refusal);
         if (refusal != null) {
             cancelling.cancel(order, CancelReason.TriggerRefused);
-            return lookedAt;
+            return way.lookedAt;
         }
         openOrders.activate(order);
         venue.releasing = true;
@@ -74,7 +82,7 @@ final class Stops {
         venue.releasing = false;
         venue.countIf(order.filled > 0, Case.RELEASED_ORDER_EXECUTES);
         venue.countIf(order.open > 0, Case.RELEASED_ORDER_RESTS);
-        return lookedAt + 10 * meetings;
+        return way.lookedAt + 10 * meetings;
     }
 
     private void checkValues(Order order, long price, long quantity, long trigger) {
@@ -99,7 +107,7 @@ final class Stops {
         if (quantity == 0 || order.position.isClosedBy(order.side, quantity)) {
             return false;
         }
-        long price = order.atMarket ? order.instrument.bandEdge(order.side) : order.price;
+        long price = order.atMarket ? order.instrument.closingEdge(order.side) : order.price;
         Order trial = new Order(order.id, order.account, order.instrument, order.side, price, quantity);
         trial.session = order.session;
         trial.timeInForce = order.timeInForce;
@@ -107,23 +115,7 @@ final class Stops {
         return Rejection.reasonOf(() -> trading.checkRiskAndBook(trial)) != null;
     }
 
-    /** Returns how many orders it has looked at. */
-    private int clearItsSide(Order order) {
-        List<Order> first = order.account.sessions.stream()
-                .flatMap(session -> session.ordersOn(order.instrument.id).sorted(Order.BY_ID))
-                .limit(Cancelling.MAX_PER_RECORD)
-                .toList();
-        venue.count(order.mayRest() ? Case.WAY_MADE_FOR_RESTING_STOP : Case.WAY_MADE_FOR_IMMEDIATE_STOP);
-        cancelling.cancelEach(
-                first.stream()
-                        .filter(other -> other.side == order.side && other.stage == Order.Stage.ACTIVE)
-                        .filter(other -> !other.reduceOnly)
-                        .toList(),
-                CancelReason.ReduceOnly);
-        return first.size();
-    }
-
-    private void cutToPosition(Order order) {
+    private void cutToPosition(Order order, Way way) {
         Position position = order.position;
         long reducing = position.reducing(order.side);
         long most = position.opposite(order.side) - (order.mayRest() ? position.open(order.side) - reducing : 0);
@@ -134,8 +126,12 @@ final class Stops {
         order.open = Math.min(order.open, most);
         if (order.mayRest() && reducing + order.open > most) {
             venue.count(Case.RELEASED_ORDER_DISPLACES_OTHERS);
-            cancelling.cancelEach(
-                    order.account.reduceOnlyOrders(order.instrument, order.side), CancelReason.ReduceOnly);
+            if (venue.version >= 5) {
+                way.clearOfReduceOnlyBeyond(most);
+            } else {
+                cancelling.cancelEach(
+                        order.account.reduceOnlyOrders(order.instrument, order.side), CancelReason.ReduceOnly);
+            }
         }
     }
 

@@ -40,6 +40,7 @@ final class SubAccounts {
 
     void moveFunds(Session sender, MoveFundsDecoder request) {
         venue.requireFinal(4);
+        require(venue.version < 5 || !sender.isKey, RejectReason.NotPermitted);
         Account from = within(sender.account, request.fromAccountId());
         Account to = within(sender.account, request.toAccountId());
         int assetId = venue.asset(request.assetId()).id;

@@ -70,7 +70,7 @@ final class Trading {
         checkAuction(order);
         checkTerms(order);
         checkRoom(order);
-        checkRiskAndBook(order);
+        checkNewAgainstRiskAndBook(order);
     }
 
     void checkAuction(Order order) {
@@ -97,6 +97,31 @@ final class Trading {
         venue.memory.checkOrder(order);
     }
 
+    /** Checks 8 to 10 of a new order, with the second try that a close has. */
+    void checkNewAgainstRiskAndBook(Order order) {
+        boolean mayTryAgain = venue.version >= 5
+                && order.reduceOnly
+                && !order.mayRest()
+                && order.open <= order.position.opposite(order.side)
+                && !order.position.isClosedBy(order.side, order.open);
+        order.setReservation(venue);
+        if (!mayTryAgain || Rejection.reasonOf(() -> risk.check(order)) == null) {
+            checkRiskAndBook(order);
+            return;
+        }
+        Way way = new Way(order);
+        way.clearOfPlainOrders();
+        charge(order.session, way.lookedAt / 10, Case.MEETINGS_CHARGED);
+        boolean passed = false;
+        try {
+            checkRiskAndBook(order);
+            passed = true;
+            venue.count(Case.WAY_MADE_FOR_CLOSE);
+        } finally {
+            way.finish(passed, cancelling);
+        }
+    }
+
     /** Checks 8 to 10. */
     void checkRiskAndBook(Order order) {
         order.setReservation(venue);
@@ -118,9 +143,11 @@ final class Trading {
      *
      * @param outcome whether the order's own session has asked */
     void replace(Order order, long price, long total, boolean outcome) {
-        order.instrument.checkTerms(order, price, price, total);
-        require(order.display == 0 || total <= ICEBERG_RATIO * order.display, RejectReason.InvalidDisplayQuantity);
-        checkShownNotional(order, price);
+        if (venue.version < 5 || !Numbers.between(total, 1, order.filled)) {
+            order.instrument.checkTerms(order, price, price, total);
+            require(order.display == 0 || total <= ICEBERG_RATIO * order.display, RejectReason.InvalidDisplayQuantity);
+            checkShownNotional(order, price);
+        }
         if (total <= order.filled) {
             cancelling.cancelAsRequested(order, outcome);
             return;
@@ -189,7 +216,9 @@ final class Trading {
     }
 
     private long marketPrice(Order order) {
-        boolean closing = order.position.isClosedBy(order.side, order.open);
+        boolean closing = venue.version >= 5
+                ? Numbers.between(order.open, 1, order.position.opposite(order.side))
+                : order.position.isClosedBy(order.side, order.open);
         venue.countIf(closing, Case.CLOSING_MARKET_ORDER);
         return closing ? order.instrument.closingEdge(order.side) : order.instrument.bandEdge(order.side);
     }

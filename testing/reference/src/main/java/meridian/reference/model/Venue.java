@@ -58,6 +58,9 @@ final class Venue {
     /** 0 before the first timeline. */
     long timelineId;
 
+    /** Whether the witnesses have voted against the present record. */
+    boolean isRejected;
+
     boolean isLaterTimeline;
     boolean isTimelineMeasured;
     long timelineStartNanos;
@@ -140,6 +143,11 @@ final class Venue {
     /** For what leaves lasting state. */
     void requireFinal(int needed) {
         require(finalVersion >= needed, RejectReason.FeatureNotActive);
+    }
+
+    /** For an order of the venue's own, whose first execution is the next. */
+    long imposedOrderId(boolean liquidates) {
+        return version >= 5 ? (liquidates ? 8 : 9) * 1_000_000_000_000_000_000L + lastExecutionId + 1 : sequence;
     }
 
     long timelineInReports() {

@@ -104,6 +104,11 @@ public final class ClusterVersionCommand extends OperatorCommand {
         try {
             return setVersion(version);
         } catch (RejectedException e) {
+            if (e.rejection().reason() == RejectReason.VenueFull) {
+                throw new OperatorException(
+                        "cluster version " + version + " counts more memory for sessions and spot bids, and would leave"
+                                + " no room for orders. Give the replicas a larger heap first: see docs/runbooks/venue-near-capacity.md");
+            }
             if (e.rejection().reason() != RejectReason.NodeLacksVersion) {
                 throw e;
             }

@@ -52,7 +52,7 @@ public final class MarketCommands {
         }
     }
 
-    @Command(name = "halt", description = "Freeze a book: no orders and no single cancels.")
+    @Command(name = "halt", description = "Stop a book: it takes only cancels, and 'resume --all' leaves it closed.")
     public static final class Halt extends SetStatus {
         Halt() {
             super(InstrumentStatus.Halted);

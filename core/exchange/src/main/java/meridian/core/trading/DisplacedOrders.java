@@ -1,0 +1,103 @@
+package meridian.core.trading;
+
+import java.util.function.Predicate;
+import meridian.core.state.Logins;
+import meridian.core.state.OpenOrders;
+import meridian.core.state.Order;
+import meridian.core.state.Selection;
+import meridian.core.state.State;
+import meridian.core.state.Ticket;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.Side;
+
+/** The orders that must go for one that closes a position. They are first set aside, so that risk leaves them out, and they can stay if it refuses that one. */
+final class DisplacedOrders {
+    private static final Predicate<Order> PLAIN = order -> !order.isWaiting() && !order.isReduceOnly();
+    private static final Predicate<Order> PLAIN_BID = PLAIN.and(order -> order.side() == Side.Buy);
+    private static final Predicate<Order> PLAIN_ASK = PLAIN.and(order -> order.side() == Side.Sell);
+    private static final int MOST = MassCancels.ORDERS_PER_RECORD + OrderEntry.MAX_REDUCE_ONLY;
+
+    private final Logins logins;
+    private final OpenOrders openOrders;
+    private final Risk risk;
+    private final Cancels cancels;
+    private final Selection selection;
+    private final FurthestReduceOnly furthest;
+    private final Ticket other;
+    private final int[] rows = new int[MOST];
+    private int count;
+    private boolean hasReduceOnly;
+
+    DisplacedOrders(State state, Risk risk, Cancels cancels) {
+        this.logins = state.logins;
+        this.openOrders = state.openOrders;
+        this.risk = risk;
+        this.cancels = cancels;
+        this.selection = new Selection(state);
+        this.furthest = new FurthestReduceOnly(state);
+        this.other = new Ticket(state);
+    }
+
+    /** Sets aside the plain orders on its side, and returns how many orders it has looked at. */
+    int addPlain(Ticket close) {
+        int looked = 0;
+        for (int id = close.account.firstSession();
+                id != 0 && looked < MassCancels.ORDERS_PER_RECORD;
+                id = logins.nextOfAccount(id)) {
+            selection.of(close.side().sells() == 1 ? PLAIN_ASK : PLAIN_BID);
+            looked += openOrders.selectOfSession(
+                    close.account,
+                    id,
+                    close.instrument().id(),
+                    Long.MAX_VALUE,
+                    MassCancels.ORDERS_PER_RECORD - looked,
+                    selection);
+            setAsideSelection();
+        }
+        return looked;
+    }
+
+    /** Sets aside reduce-only orders, furthest first, until no more than that quantity is left of them. */
+    void addReduceOnly(Ticket close, long mostLeft) {
+        while (close.position.reducing(close.side()) > Math.max(0, mostLeft)) {
+            setAside(hasReduceOnly ? furthest.next(close.account) : furthest.of(close.account, close.side()));
+            hasReduceOnly = true;
+        }
+    }
+
+    boolean hasReduceOnly() {
+        return hasReduceOnly;
+    }
+
+    /** Gives them back what they had open. */
+    void keep() {
+        hasReduceOnly = false;
+        for (; count > 0; count--) {
+            other.pickUp(rows[count - 1]);
+            long open = other.order.open();
+            other.order.setOpen(0);
+            risk.setOpen(other, open);
+        }
+    }
+
+    void cancel() {
+        int all = count;
+        keep();
+        for (int index = 0; index < all; index++) {
+            cancels.cancel(rows[index], CancelReason.ReduceOnly);
+        }
+    }
+
+    private void setAsideSelection() {
+        for (int left = selection.close(); left > 0; left--) {
+            setAside(selection.takeOldest());
+        }
+    }
+
+    /** The order is not saved, so only its hold and the exposure change. */
+    private void setAside(int row) {
+        other.pickUp(row);
+        rows[count++] = row;
+        risk.setOpen(other, 0);
+    }
+}

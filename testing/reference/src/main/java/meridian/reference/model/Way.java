@@ -1,0 +1,52 @@
+package meridian.reference.model;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.protocol.sbe.CancelReason;
+
+/** The way that is made for one reduce-only order (sections 7 and 12). The others count as gone, until it is known whether they must go. */
+final class Way {
+    int lookedAt;
+
+    private final Order order;
+    private final List<Order> displaced = new ArrayList<>();
+
+    Way(Order order) {
+        this.order = order;
+    }
+
+    void clearOfPlainOrders() {
+        List<Order> first = order.account.sessions.stream()
+                .flatMap(session -> session.ordersOn(order.instrument.id).sorted(Order.BY_ID))
+                .limit(Cancelling.MAX_PER_RECORD)
+                .toList();
+        first.stream()
+                .filter(other -> other.side == order.side && other.stage == Order.Stage.ACTIVE && !other.reduceOnly)
+                .forEach(this::displace);
+        lookedAt = first.size();
+    }
+
+    void clearOfReduceOnlyBeyond(long most) {
+        for (Order other : order.account.reduceOnlyFurthestFirst(order.instrument, order.side)) {
+            if (order.position.reducing(order.side) + order.open > most && !displaced.contains(other)) {
+                displace(other);
+            }
+        }
+    }
+
+    boolean isEmpty() {
+        return displaced.isEmpty();
+    }
+
+    void finish(boolean orderHasPassed, Cancelling cancelling) {
+        displaced.forEach(Order::reserve);
+        if (orderHasPassed) {
+            cancelling.cancelEach(displaced, CancelReason.ReduceOnly);
+        }
+    }
+
+    private void displace(Order other) {
+        other.release();
+        displaced.add(other);
+    }
+}
