@@ -24,6 +24,15 @@ async function aRevokedKeyLosesItsSocketForOrders() {
   });
 }
 
+/** ccxt can make the same auth for two connections. */
+async function anAuthServesOnlyTheAddressThatUsedItFirst() {
+  const [reader, expires] = [await newReader(11), Date.now() + 59_000];
+  const codes = [];
+  for (const address of ['127.0.0.1', '127.0.0.2', '127.0.0.1']) codes.push((await tradeSocket(reader, url, expires, address)).auth.retCode);
+  assert.deepEqual(codes, [0, 10004, 0]);
+  assert.equal((await tradeSocket(reader, url, expires + 1, '127.0.0.2')).auth.retCode, 0);
+}
+
 /** Its read is admitted, and then waits for the history, which wakes and goes straight past the revocation. */
 async function aRevokedKeyReadsNothingLater() {
   const [revoked, trader] = [await newTrader(302), await ready(await createKey(302, 'trade'), url)];
@@ -74,4 +83,4 @@ async function everyFrameCountsAsARequest() {
   server.kill();
 }
 
-await play(aRevokedKeyLosesItsSocketForOrders, aRevokedKeyReadsNothingLater, anAccountsKeysLeaveRoomForEachOther, everyFrameCountsAsARequest);
+await play(anAuthServesOnlyTheAddressThatUsedItFirst, aRevokedKeyLosesItsSocketForOrders, aRevokedKeyReadsNothingLater, anAccountsKeysLeaveRoomForEachOther, everyFrameCountsAsARequest);

@@ -1,11 +1,12 @@
-// What the server answers while the history or the market data hangs.
+// What the server answers while a part of the venue hangs.
 import assert from 'node:assert/strict';
 import { once } from 'node:events';
 import { copyFileSync, mkdtempSync, writeFileSync } from 'node:fs';
 import { createServer } from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { newReader, newTrader, place, play } from './scenes.js';
-import { eventually, meridian, startWebServer, url, webCommand } from './venue.js';
+import WebSocket from 'ws';
+import { authArgs, newReader, newTrader, place, play } from './scenes.js';
+import { connect, createKey, eventually, meridian, startWebServer, url, webCommand } from './venue.js';
 
 const SPOT = 'BTC/USD';
 
@@ -52,4 +53,64 @@ async function aSilentFeedsBookIsRefusedAfterTwoSeconds() {
   await isServed();
 }
 
-await play(openOrdersSinceATimeNeedNoHistory, balancesDoNotWaitBehindReadsOfTheHistory, aSilentFeedsBookIsRefusedAfterTwoSeconds);
+/** @param {string} role @param {() => Promise<void>} scene */
+async function whilePaused(role, scene) {
+  const nodes = new Set((await meridian('status')).match(new RegExp(`${role}-\\d`, 'g')));
+  assert.ok(nodes.size > 0);
+  for (const node of nodes) await meridian(`pause ${node}`);
+  try {
+    await scene();
+  } finally {
+    for (const node of nodes) await meridian(`wake ${node}`);
+  }
+}
+
+/** A server's first query must not be the one that finds out, by running out of time. An auth waits for such a query. */
+async function noKeyWaitsForRiskReplicas() {
+  const key = await createKey(401, 'read');
+  await whilePaused('risk', () =>
+    eventually(async () => {
+      const fresh = await startWebServer();
+      await (await connect(key, fresh.url)).privateGetV5AccountWalletBalance().finally(fresh.kill);
+    }),
+  );
+}
+
+/** The reader has been told nothing of the fill, so only its age can call for it. */
+async function noAnswerLacksWhatIsOverTwoSecondsOld() {
+  const trader = await newTrader(402);
+  const reader = await newReader(402);
+  const shows = (trades) => trades.some((trade) => trade.amount === 0.0017);
+  const reads = [() => reader.fetchMyTrades(SPOT), () => reader.fetchTrades(SPOT)];
+  await whilePaused('history', async () => {
+    await place(trader, SPOT, 'buy', 0.0017, 60_100);
+    await sleep(4_500); // The server's own idea of venue time may be 2 s behind.
+    const outcomes = await Promise.all(reads.map((read) => read().then(shows, () => 'refused')));
+    assert.deepEqual(outcomes, ['refused', 'refused']);
+  });
+  for (const read of reads) assert.ok(shows(await patiently(read)));
+}
+
+/** The replicas still answer, and look just as they would if the venue went on without them. */
+async function aPrivateStreamEndsWhenItsRecordsStop() {
+  const reader = await newReader(401);
+  const socket = new WebSocket(`${url.replace('http', 'ws')}/v5/private`);
+  await once(socket, 'open');
+  socket.send(JSON.stringify({ op: 'auth', args: authArgs(reader, Date.now() + 59_000) }));
+  assert.equal(JSON.parse((await once(socket, 'message'))[0]).success, true);
+  await whilePaused('sequencer', () =>
+    eventually(() => {
+      socket.send('{"op":"ping"}', () => {}); // Silence would close it too.
+      assert.equal(socket.readyState, WebSocket.CLOSED);
+    }),
+  );
+}
+
+await play(
+  openOrdersSinceATimeNeedNoHistory,
+  balancesDoNotWaitBehindReadsOfTheHistory,
+  noKeyWaitsForRiskReplicas,
+  noAnswerLacksWhatIsOverTwoSecondsOld,
+  aSilentFeedsBookIsRefusedAfterTwoSeconds,
+  aPrivateStreamEndsWhenItsRecordsStop,
+);

@@ -38,6 +38,42 @@ async function noFieldOfAnOrderIsIgnored() {
   assert.deepEqual(await patiently(() => trader.fetchPositions()), []);
 }
 
+async function anAmendmentMayRepeatAStopsTerms() {
+  const trader = await newTrader(111);
+  const terms = { triggerDirection: 'ascending', triggerBy: 'MarkPrice' };
+  const stop = await place(trader, PERPETUAL, 'buy', 0.01, 62_000, { triggerPrice: 62_000, ...terms });
+  await patiently(() => trader.editOrder(stop, PERPETUAL, 'limit', 'buy', undefined, undefined, { triggerPrice: 62_100, ...terms }));
+  await patiently(() => trader.editOrder(stop, PERPETUAL, 'limit', 'buy', 0.02, undefined, { ...terms, triggerDirection: 1 }));
+  const shown = async () => (await patiently(() => trader.fetchOpenOrders())).map((order) => [order.triggerPrice, order.amount]);
+  assert.deepEqual(await shown(), [[62_100, 0.02]]);
+
+  // The first of these waits for a query, and the second must not overtake it.
+  const ask = await admittedSocket(trader);
+  const amend = (fields) => ask('order.amend', { category: 'linear', symbol: 'BTC-PERP', orderId: stop, ...fields });
+  await eventually(async () => {
+    const answers = await Promise.all([amend({ triggerPrice: '62200', triggerBy: 'MarkPrice' }), amend({ triggerPrice: '62300' })]);
+    assert.deepEqual(answers.map((answer) => answer.retCode), [0, 0]);
+  });
+  assert.deepEqual(await shown(), [[62_300, 0.02]]);
+}
+
+/** ccxt cannot state its direction. */
+async function aSpotStopGoesByThePriceThatTriggersIt() {
+  const [seller, buyer] = [await newTrader(112), await newTrader(113)];
+  const symbol = await newSpot('DIR', 112, seller, buyer);
+  await place(seller, symbol, 'sell', 10, 10);
+  await place(buyer, symbol, 'buy', 10, 10);
+  await meridian('set-index DIR-USD 10.20');
+  // A new server has seen no trade.
+  const server = await startWebServer();
+  const latecomer = await ready(await createKey(112, 'trade'), server.url);
+  await place(seller, symbol, 'sell', 10, 10.1, { triggerPrice: 10.1, triggerBy: 'MarkPrice' });
+  await place(latecomer, symbol, 'sell', 10, 10.1, { triggerPrice: 10.1 });
+  const stops = await patiently(() => latecomer.fetchOpenOrders(symbol));
+  assert.deepEqual(Object.fromEntries(stops.map(({ info }) => [info.triggerBy, Number(info.triggerDirection)])), { MarkPrice: 2, LastPrice: 1 });
+  server.kill();
+}
+
 async function noParameterOfAReadIsIgnored() {
   const trader = await newTrader(102);
   await place(trader, PERPETUAL, 'buy', 0.01, 60_100);
@@ -140,6 +176,8 @@ async function serversThatTakeTurnsGiveEachOrderItsOwnOutcome() {
 
 await play(
   noFieldOfAnOrderIsIgnored,
+  anAmendmentMayRepeatAStopsTerms,
+  aSpotStopGoesByThePriceThatTriggersIt,
   noParameterOfAReadIsIgnored,
   nothingTradesAfterCancelAll,
   cancelAllSaysWhatAHaltedBookKeeps,

@@ -54,9 +54,12 @@ export function place(client, symbol, side, amount, price, params = {}) {
   );
 }
 
-/** A connection to /v5/trade, with the answer to its auth. @param {{apiKey: string, secret: string}} client @param {string} server @param {number} expires */
-export async function tradeSocket({ apiKey, secret }, server = url, expires = Date.now() + 59_000) {
-  const socket = new WebSocket(`${server.replace('http', 'ws')}/v5/trade`);
+/** @param {{apiKey: string, secret: string}} client @param {number} expires @returns {(string | number)[]} */
+export const authArgs = ({ apiKey, secret }, expires) => [apiKey, expires, createHmac('sha256', secret).update(`GET/realtime${expires}`).digest('hex')];
+
+/** A connection to /v5/trade, with the answer to its auth. @param {{apiKey: string, secret: string}} client @param {string} server @param {number} expires @param {string} [localAddress] */
+export async function tradeSocket(client, server = url, expires = Date.now() + 59_000, localAddress = undefined) {
+  const socket = new WebSocket(`${server.replace('http', 'ws')}/v5/trade`, { localAddress });
   const waiting = [];
   socket.on('message', (text) => {
     const answer = JSON.parse(text);
@@ -69,7 +72,7 @@ export async function tradeSocket({ apiKey, secret }, server = url, expires = Da
       const header = { 'X-BAPI-TIMESTAMP': Date.now(), 'X-BAPI-RECV-WINDOW': 60_000 };
       socket.send(JSON.stringify({ op, reqId: waiting.push(resolve) - 1, header, args }), (failure) => failure && reject(failure));
     });
-  const auth = await ask('auth', apiKey, expires, createHmac('sha256', secret).update(`GET/realtime${expires}`).digest('hex'));
+  const auth = await ask('auth', ...authArgs(client, expires));
   return { socket, ask, auth };
 }
 

@@ -31,9 +31,15 @@ class WebAnswersTest {
     }
 
     @Test
-    @ExpectedToFail("X32: an auth opens connections until it expires")
+    @ExpectedToFail("X32: an auth opens connections for its own address, or at another server, until it expires")
     void aCopiedAuthIsRefused() throws Exception {
         ccxt.run("copied-auth.test.js");
+    }
+
+    @Test
+    @ExpectedToFail("X17: the second is the same as a replay in every byte")
+    void likeOrdersOfOneMillisecondBothCount() throws Exception {
+        ccxt.run("like-orders.test.js");
     }
 
     @Test

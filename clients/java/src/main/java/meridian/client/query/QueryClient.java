@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import meridian.client.OrderName;
@@ -79,6 +80,7 @@ public final class QueryClient extends SoupReplicaConnection {
     private Supplier<MessageEncoderFlyweight> query;
     private Replies replies;
     private RefusalReason refusal;
+    private BooleanSupplier isHopeless = () -> false;
     private String sessionName = LoginRequest.SCOUTING;
 
     public QueryClient(
@@ -107,6 +109,12 @@ public final class QueryClient extends SoupReplicaConnection {
     /** Before its first query. It can then ask only for reference data, but can log in even while the replicas are far behind the venue. */
     public QueryClient onlyListings() {
         sessionName = LoginRequest.LISTINGS;
+        return this;
+    }
+
+    /** A call fails as soon as this holds, instead of waiting for its whole time. */
+    public QueryClient givingUpWhen(BooleanSupplier condition) {
+        isHopeless = condition;
         return this;
     }
 
@@ -350,7 +358,7 @@ public final class QueryClient extends SoupReplicaConnection {
             if (lastFailure.isFinal) {
                 throw new QueryException("refused by " + lastFailure.reason);
             }
-            if (nowNanos - calledNanos > TIMEOUT_NANOS) {
+            if (nowNanos - calledNanos > TIMEOUT_NANOS || isHopeless.getAsBoolean()) {
                 throw new QueryException("no front end answered; the last was " + lastFailure.reason);
             }
             doWork(nowNanos);

@@ -31,6 +31,11 @@ final class AccountDocuments {
 
     private AccountDocuments() {}
 
+    /** Whether such a stop waits for the price to rise. */
+    static boolean rises(TriggerKind kind, Side side) {
+        return (kind == TriggerKind.Stop) == (side == Side.Buy);
+    }
+
     static JsonObject names(Ids ids, int sessionId, long orderRef, String tag) {
         return JsonObject.of(
                 "orderId",
@@ -106,9 +111,8 @@ final class AccountDocuments {
                     .put("cumFeeDetail", JsonObject.of(market.quote().symbol(), fees));
         }
         if (terms.triggerKind() != TriggerKind.None) {
-            boolean rises = (terms.triggerKind() == TriggerKind.Stop) == (terms.side() == Side.Buy);
             document.put("triggerPrice", market.price(order.triggerPrice()))
-                    .put("triggerDirection", rises ? 1 : 2)
+                    .put("triggerDirection", rises(terms.triggerKind(), terms.side()) ? 1 : 2)
                     .put("triggerBy", terms.triggerSource() == TriggerSource.Mark ? "MarkPrice" : "LastPrice");
         }
         document.getMap().values().removeIf(Objects::isNull);

@@ -107,7 +107,8 @@ final class AccountStream implements AccountFollower.Listener, Duty {
 
     @Override
     public void onResponses(List<AccountFollower.Sent> responses, long sequence) {
-        heardNanos = System.nanoTime();
+        // A replica that is cut off goes on answering. Even an idle venue makes records.
+        heardNanos = sequence > throughSequence ? System.nanoTime() : heardNanos;
         throughSequence = sequence;
         unpublished.addAll(responses);
         if (orders == null && !isAsking) {

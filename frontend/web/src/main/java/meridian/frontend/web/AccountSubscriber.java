@@ -108,7 +108,7 @@ final class AccountSubscriber extends Conversation implements AccountStream.List
         if (key != null) {
             throw Refusal.badParameter("a connection signs in once");
         }
-        key = api.keyring().verify(request);
+        key = api.keyring().verify(request, address());
         api.streams().join(key, this);
     }
 

@@ -52,6 +52,10 @@ abstract class Conversation {
         return caller;
     }
 
+    final String address() {
+        return socket.remoteAddress().hostAddress();
+    }
+
     final void onText(String text) {
         if (admits()) {
             answer(text);

@@ -1,14 +1,12 @@
 package meridian.frontend.web;
 
-import java.net.InetSocketAddress;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -31,7 +29,6 @@ final class KeyQueries {
     private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long UPKEEP_MILLIS = 100;
-    private static final long FALLBACK_NANOS = TimeUnit.MINUTES.toNanos(5);
 
     /** @param isClients whether a client has asked for it, so that more may follow */
     private record Read<T>(Function<QueryClient, T> question, boolean isClients, CompletableFuture<T> answer) {
@@ -51,13 +48,15 @@ final class KeyQueries {
     private final HistoryAccess history;
     private final Executor threads;
     private final Map<Integer, Semaphore> keptByAccount = new ConcurrentHashMap<>();
-    private final Map<Key, BlockingQueue<Read<?>>> waiting = new HashMap<>();
+    private final Map<Key, BlockingDeque<Read<?>>> waiting = new HashMap<>();
     private final Map<Key, CompletableFuture<Ids>> askedForIds = new HashMap<>();
-    private volatile long unansweredNanos = System.nanoTime() - FALLBACK_NANOS;
+    private final QueryPorts queryPorts;
 
-    KeyQueries(WebSettings.Login login, Markets markets, HistoryAccess history, Executor threads) {
+    KeyQueries(
+            WebSettings.Login login, QueryPorts queryPorts, Markets markets, HistoryAccess history, Executor threads) {
         this.history = history;
         this.login = login;
+        this.queryPorts = queryPorts;
         this.markets = markets;
         this.threads = threads;
     }
@@ -97,11 +96,11 @@ final class KeyQueries {
                 return CompletableFuture.failedFuture(
                         Refusal.unavailable("this server is reading for " + MOST_KEYS + " keys already"));
             }
-            BlockingQueue<Read<?>> reads = new ArrayBlockingQueue<>(MOST_WAITING);
+            BlockingDeque<Read<?>> reads = new LinkedBlockingDeque<>();
             threads.execute(() -> serve(key, reads));
             waiting.put(key, reads);
         }
-        return waiting.get(key).offer(read)
+        return waiting.get(key).size() < MOST_WAITING && waiting.get(key).offer(read)
                 ? read.answer()
                 : CompletableFuture.failedFuture(Refusal.tooMany("a key may wait for " + MOST_WAITING + " answers"));
     }
@@ -141,17 +140,18 @@ final class KeyQueries {
                         KeySession.DEADLINE_NANOS, ask(key, venue -> ids(key, venue)), Refusal::notCarriedOut));
     }
 
-    private List<InetSocketAddress> ports() {
-        return System.nanoTime() - unansweredNanos < FALLBACK_NANOS ? login.queriesAndFeeds() : login.queries();
-    }
-
-    private void serve(Key key, BlockingQueue<Read<?>> reads) {
+    private void serve(Key key, BlockingDeque<Read<?>> reads) {
         Refusal ending = Refusal.unavailable("the venue does not answer just now");
         try (ClientNetwork network = login.networks().get()) {
             do {
-                try (QueryClient venue =
-                        new QueryClient(network, Clock.SYSTEM, ports(), key.sessionId(), key.password())) {
-                    useConnection(key, reads, network, venue);
+                boolean asksFeeds = queryPorts.areSilent();
+                try (QueryClient venue = new QueryClient(
+                        network,
+                        Clock.SYSTEM,
+                        asksFeeds ? login.queriesAndFeeds() : login.queries(),
+                        key.sessionId(),
+                        key.password())) {
+                    new Connection(key, reads, venue, asksFeeds).use(network);
                 }
             } while (!retire(key, reads));
         } catch (Refusal unanswered) {
@@ -165,57 +165,72 @@ final class KeyQueries {
         }
     }
 
-    private void useConnection(Key key, BlockingQueue<Read<?>> reads, ClientNetwork network, QueryClient venue)
-            throws InterruptedException {
-        Read<?> read = reads.take();
-        int accountId = run(read, key, venue);
-        Semaphore places =
-                keptByAccount.computeIfAbsent(accountId, first -> new Semaphore(KEPT_CONNECTIONS_PER_ACCOUNT));
-        for (long startNanos = System.nanoTime(); !(read.isClients() && places.tryAcquire()); run(read, key, venue)) {
-            if (reads.isEmpty() || System.nanoTime() - startNanos > TURN_NANOS) {
-                return;
-            }
-            read = reads.remove();
+    private final class Connection {
+        private final Key key;
+        private final BlockingDeque<Read<?>> reads;
+        private final QueryClient venue;
+        private boolean isAbandoned;
+        private int accountId;
+
+        Connection(Key key, BlockingDeque<Read<?>> reads, QueryClient venue, boolean asksFeeds) {
+            this.key = key;
+            this.reads = reads;
+            this.venue = venue.givingUpWhen(() -> {
+                isAbandoned = !asksFeeds && queryPorts.areSilent();
+                return isAbandoned;
+            });
         }
-        try {
-            for (long usedNanos = System.nanoTime(); System.nanoTime() - usedNanos < IDLE_NANOS; ) {
-                read = reads.poll(UPKEEP_MILLIS, TimeUnit.MILLISECONDS);
-                network.poll(0);
-                venue.doWork(System.nanoTime());
-                if (read != null) {
-                    run(read, key, venue);
-                    usedNanos = System.nanoTime();
+
+        void use(ClientNetwork network) throws InterruptedException {
+            Read<?> read = reads.take();
+            run(read);
+            Semaphore places =
+                    keptByAccount.computeIfAbsent(accountId, first -> new Semaphore(KEPT_CONNECTIONS_PER_ACCOUNT));
+            for (long startNanos = System.nanoTime(); !(read.isClients() && places.tryAcquire()); run(read)) {
+                if (isAbandoned || reads.isEmpty() || System.nanoTime() - startNanos > TURN_NANOS) {
+                    return;
                 }
+                read = reads.remove();
             }
-        } finally {
-            places.release();
+            try {
+                for (long usedNanos = System.nanoTime(); !isAbandoned && System.nanoTime() - usedNanos < IDLE_NANOS; ) {
+                    read = reads.poll(UPKEEP_MILLIS, TimeUnit.MILLISECONDS);
+                    network.poll(0);
+                    venue.doWork(System.nanoTime());
+                    if (read != null) {
+                        run(read);
+                        usedNanos = System.nanoTime();
+                    }
+                }
+            } finally {
+                places.release();
+            }
+        }
+
+        /** Throws if the venue has not answered, since those behind it would each wait as long. */
+        private void run(Read<?> read) {
+            try {
+                markets.requireCurrent();
+                venue.atLeast(key.toldThrough(markets.reference().timelines().present()));
+                accountId = key.accountId(venue);
+                read.run(venue, markets);
+            } catch (QueryException e) {
+                if (isAbandoned) {
+                    reads.addFirst(read); // For the next connection.
+                    return;
+                }
+                Refusal refusal = venue.isRefused()
+                        ? Refusal.revokedKey()
+                        : Refusal.unavailable("the venue does not answer just now");
+                read.answer().completeExceptionally(refusal);
+                throw refusal;
+            } catch (RuntimeException e) {
+                read.answer().completeExceptionally(e);
+            }
         }
     }
 
-    /** Returns the key's account, or 0 if that is not known. Throws if the venue has not answered, since those behind it would each wait as long. */
-    private int run(Read<?> read, Key key, QueryClient venue) {
-        int accountId = 0;
-        try {
-            markets.requireCurrent();
-            venue.atLeast(key.toldThrough(markets.reference().timelines().present()));
-            accountId = key.accountId(venue);
-            read.run(venue, markets);
-        } catch (QueryException e) {
-            if (!venue.isRefused()) {
-                unansweredNanos = System.nanoTime();
-            }
-            Refusal refusal = venue.isRefused()
-                    ? Refusal.revokedKey()
-                    : Refusal.unavailable("the venue does not answer just now");
-            read.answer().completeExceptionally(refusal);
-            throw refusal;
-        } catch (RuntimeException e) {
-            read.answer().completeExceptionally(e);
-        }
-        return accountId;
-    }
-
-    private synchronized boolean retire(Key key, BlockingQueue<Read<?>> reads) {
+    private synchronized boolean retire(Key key, BlockingDeque<Read<?>> reads) {
         if (reads.isEmpty()) {
             waiting.remove(key, reads);
         }

@@ -81,13 +81,16 @@ final class KeySession implements Duty {
     private long mayLogInNanos;
     private long usedNanos;
 
+    /** The session has heard what the venue's time was at this moment, or later. */
+    private long timeCheckedNanos;
+
     KeySession(Key key, ClientNetwork network, Clock clock, List<InetSocketAddress> gateways, Runnable onIdle) {
         this.key = key;
         this.network = network;
         this.clock = clock;
         this.onIdle = onIdle;
         config = new SessionConfig(gateways, key.sessionId(), key.password()).onTimeline(this::onTimeline);
-        mayLogInNanos = usedNanos = clock.nanoTime();
+        mayLogInNanos = timeCheckedNanos = usedNanos = clock.nanoTime();
         logins = new Allowance(NANOS_PER_LOGIN, usedNanos);
     }
 
@@ -106,8 +109,11 @@ final class KeySession implements Duty {
         while (!sent.isEmpty() && nowNanos - sent.element().receivedNanos > UNKNOWN_NANOS) {
             sent.remove().outcome.completeExceptionally(Refusal.unknownOutcome());
         }
-        while (!unsent.isEmpty() && ((turn != null && turn.isReady) || isLate(unsent.element()))) {
+        while (!unsent.isEmpty() && (isLate(unsent.element()) || (isReady() && !awaitsVenueTime(unsent.element())))) {
             send(unsent.remove());
+        }
+        if (!unsent.isEmpty() && sent.isEmpty() && isReady()) {
+            send(new Call(OrderRequests.roundTrip(), presentTimeline, clock.nanoTime(), new CompletableFuture<>()));
         }
         boolean hasWork = !unsent.isEmpty() || !sent.isEmpty();
         if (!hasWork && nowNanos - usedNanos > IDLE_NANOS) {
@@ -119,7 +125,7 @@ final class KeySession implements Duty {
             logins.spend(NANOS_PER_LOGIN, nowNanos);
             turn = new Turn(sent.isEmpty() ? config : config.resumingFrom(nextResponse, timelineName));
         }
-        key.setLoggedIn(turn != null && turn.isReady);
+        key.setLoggedIn(isReady());
         return turn == null ? 0 : turn.session.doWork(nowNanos);
     }
 
@@ -131,6 +137,17 @@ final class KeySession implements Duty {
             turn = null;
             ending.close();
         }
+    }
+
+    private boolean isReady() {
+        return turn != null && turn.isReady;
+    }
+
+    /** An order that seems to be from the future may only have come after a step of venue time, which the next outcome will show. */
+    private boolean awaitsVenueTime(Call call) {
+        return timeCheckedNanos - call.receivedNanos < 0
+                && Envelope.isSheddable(call.request, 0, call.request.capacity())
+                && OrderRequests.isFarAhead(call.request, turn.session.observedAt(call.receivedNanos));
     }
 
     private boolean isLate(Call call) {
@@ -206,6 +223,7 @@ final class KeySession implements Duty {
                     && sent.element().clientOrderId == Envelope.outcomeId(message, offset)) {
                 Response outcome = Responses.decode(number, message, offset);
                 key.onTold(presentTimeline, outcome.sequence());
+                timeCheckedNanos += Math.max(0, sent.element().receivedNanos - timeCheckedNanos);
                 sent.remove().outcome.complete(outcome);
             }
         }

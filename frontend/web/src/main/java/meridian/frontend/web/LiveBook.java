@@ -7,6 +7,7 @@ import meridian.client.marketdata.LocalBook;
 import meridian.history.read.MarketHistory;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BookTradeDecoder;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.SnapshotEntryDecoder;
@@ -38,9 +39,13 @@ final class LiveBook {
             timeNanos = Envelope.timeNanos(message, offset);
         }
         if (templateId == BookTradeDecoder.TEMPLATE_ID) {
-            lastPrice = trade.wrapAndApplyHeader(message, offset, header).price();
+            trade.wrapAndApplyHeader(message, offset, header);
+            // Any other is deleveraging, or an iceberg's hidden part at the price that has just traded.
+            if (trade.orderId() != 0 || book.status() == InstrumentStatus.Uncrossing) {
+                lastPrice = trade.price();
+            }
             newest.trade = new MarketHistory.Trade(
-                    trade.sequence(), timeNanos, trade.executionId(), lastPrice, trade.quantity(), trade.side());
+                    trade.sequence(), timeNanos, trade.executionId(), trade.price(), trade.quantity(), trade.side());
             newest.next = new TradeLink();
             newest = newest.next;
         }

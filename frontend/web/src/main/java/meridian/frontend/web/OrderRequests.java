@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.client.OrderName;
@@ -62,7 +62,7 @@ final class OrderRequests {
             SelfTradeRule.CancelIncoming,
             "CancelBoth",
             SelfTradeRule.CancelBoth);
-    private static final Map<String, TriggerSource> SOURCES =
+    static final Map<String, TriggerSource> SOURCES =
             Map.of("LastPrice", TriggerSource.LastTrade, "MarkPrice", TriggerSource.Mark);
     private static final Map<String, Boolean> FLAGS = Map.of("true", true, "false", false);
     private static final Map<String, Boolean> IS_RISING = Map.of("1", true, "2", false);
@@ -78,8 +78,13 @@ final class OrderRequests {
         return signature.isEmpty() ? "" : UNNAMED + signature.substring(0, TAG_CHARS - UNNAMED.length());
     }
 
-    /** @param lastPrice tells which way the price must go to reach a trigger, if the order does not */
-    static UnsafeBuffer create(Query order, Market market, String tag, LongSupplier lastPrice) {
+    /** As at Bybit, a stop on spot may leave out which way the price must go. */
+    static boolean lacksDirection(Query order, Market market) {
+        return market.isSpot() && order.has("triggerPrice") && !order.has("triggerDirection");
+    }
+
+    /** @param isAboveMarket judges the trigger of a stop that {@link #lacksDirection} */
+    static UnsafeBuffer create(Query order, Market market, String tag, LongPredicate isAboveMarket) {
         Stream.of("positionIdx", "isLeverage", "closeOnTrigger").forEach(name -> order.allow(name, "0", "false"));
         Side side = order.choice("side", SIDES);
         boolean isMarket = order.choice("orderType", TYPES) == OrderType.Market;
@@ -109,9 +114,8 @@ final class OrderRequests {
                     .tag(tag);
             if (triggerPrice != 0) {
                 order.allow("orderFilter", "StopOrder", "tpslOrder");
-                // A wrong guess does no harm, since the venue rejects a stop that would trigger at once.
-                boolean rises = (market.isSpot() && !order.has("triggerDirection"))
-                        ? triggerPrice > lastPrice.getAsLong()
+                boolean rises = lacksDirection(order, market)
+                        ? isAboveMarket.test(triggerPrice)
                         : order.choice("triggerDirection", IS_RISING);
                 request.triggerKind(rises == (side == Side.Buy) ? TriggerKind.Stop : TriggerKind.TakeProfit)
                         .triggerSource(order.choice("triggerBy", SOURCES, TriggerSource.LastTrade))
@@ -125,8 +129,7 @@ final class OrderRequests {
     static UnsafeBuffer amend(Query change, Market market, OrderName order) {
         allowHintsOfAStop(change);
         if (change.has("triggerPrice")) {
-            // ccxt sends this for any stop, and also passes on the parameter of which it has made the trigger.
-            change.allow("triggerBy", "LastPrice");
+            // ccxt passes on the parameter of which it has made the trigger.
             Stream.of("stopPrice", "stopLossPrice", "takeProfitPrice")
                     .filter(change::has)
                     .findFirst()
@@ -187,16 +190,26 @@ final class OrderRequests {
      * @return whether the request may be sent
      */
     static boolean fitToVenueTime(UnsafeBuffer request, long venueNanos) {
-        long latestMillis = Documents.millis(venueNanos) + MOST_AHEAD_OF_VENUE_MILLIS;
-        if (Envelope.templateId(request, 0) != OnceDecoder.TEMPLATE_ID
-                || new OnceDecoder()
-                                .wrapAndApplyHeader(request, 0, new MessageHeaderDecoder())
-                                .madeAt()
-                        <= latestMillis) {
+        if (!isFarAhead(request, venueNanos)) {
             return true;
         }
-        new OnceEncoder().wrap(request, Envelope.HEADER_BYTES).madeAt(latestMillis);
+        new OnceEncoder()
+                .wrap(request, Envelope.HEADER_BYTES)
+                .madeAt(Documents.millis(venueNanos) + MOST_AHEAD_OF_VENUE_MILLIS);
         return !Envelope.isSheddable(request, 0, request.capacity());
+    }
+
+    static boolean isFarAhead(UnsafeBuffer request, long venueNanos) {
+        return Envelope.templateId(request, 0) == OnceDecoder.TEMPLATE_ID
+                && new OnceDecoder()
+                                .wrapAndApplyHeader(request, 0, new MessageHeaderDecoder())
+                                .madeAt()
+                        > Documents.millis(venueNanos) + MOST_AHEAD_OF_VENUE_MILLIS;
+    }
+
+    /** The venue rejects it as a replay, at no cost to the key. That outcome has the venue's time and its newest record. */
+    static UnsafeBuffer roundTrip() {
+        return encode(new OnceEncoder(), once -> once.madeAt(0));
     }
 
     /** Empty if the request names no order. As at Bybit, an {@code orderId} goes before an {@code orderLinkId}. */

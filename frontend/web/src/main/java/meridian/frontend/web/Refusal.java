@@ -63,6 +63,11 @@ final class Refusal extends RuntimeException {
         return new Refusal(401, 10_004, "the key or the signature is wrong");
     }
 
+    /** With this code, ccxt signs afresh at its next call. */
+    static Refusal copiedAuth() {
+        return new Refusal(401, 10_004, "another address has used this auth; sign a new one");
+    }
+
     static Refusal rejected(int retCode, String reason) {
         return new Refusal(200, retCode, reason);
     }

@@ -10,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** A WebSocket that takes orders. It signs once, and each request then carries only its time. */
 final class TradeConversation extends Conversation {
@@ -25,8 +27,8 @@ final class TradeConversation extends Conversation {
     /** Null until it has signed. */
     private Key key;
 
-    /** Requests that wait for it keep their order. */
-    private Future<Ids> ids = Future.succeededFuture();
+    /** Complete once the newest request has been sent or refused. Those that wait for a query keep their order by it. */
+    private CompletableFuture<?> handedOn = CompletableFuture.completedFuture(null);
 
     TradeConversation(ServerWebSocket socket, Caller caller, PrivateApi api) {
         super(socket, caller, MOST_UNSENT_BYTES);
@@ -82,12 +84,14 @@ final class TradeConversation extends Conversation {
     }
 
     private CompletableFuture<JsonObject> inTurn(String operation, Trading.Instruction instruction) {
-        if (ids.isComplete()) {
-            ids = Future.fromCompletionStage(api.queries().ids(key), context);
-        }
-        return ids.toCompletionStage()
-                .toCompletableFuture()
-                .thenCompose(known -> api.trading().carryOut(operation, instruction));
+        Trading trading = api.trading();
+        // A long line would overflow the stack if each request called the next.
+        Executor thread = handedOn.isDone() ? Runnable::run : task -> context.runOnContext(turn -> task.run());
+        CompletableFuture<CompletableFuture<JsonObject>> sent = handedOn.handle((earlier, failure) -> instruction)
+                .thenComposeAsync(next -> trading.prepare(operation, next), thread)
+                .thenApply(ids -> trading.carryOut(operation, instruction, ids));
+        handedOn = sent;
+        return sent.thenCompose(Function.identity());
     }
 
     private CompletableFuture<JsonObject> carryOut(String operation, JsonObject request) {
@@ -95,7 +99,7 @@ final class TradeConversation extends Conversation {
         switch (operation) {
             case "ping" -> {}
             case "auth" -> {
-                key = api.keyring().verify(request);
+                key = api.keyring().verify(request, address());
                 return api.queries().admit(key).thenApply(valid -> new JsonObject());
             }
             case "order.create", "order.amend", "order.cancel" -> {

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import meridian.client.OrderName;
 import meridian.client.RejectionText;
 import meridian.client.Response;
+import meridian.client.query.OwnOrder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -14,6 +15,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** The requests that change an account's orders. Nothing here blocks. */
 record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQueries queries, AcceptanceTimes accepted) {
     static final Set<String> OPERATIONS = Set.of("create", "amend", "cancel", "cancel-all");
+
+    /** A cancel that waits behind it on a WebSocket is still in time. */
+    private static final long LOOK_UP_NANOS = KeySession.DEADLINE_NANOS * 2 / 3;
 
     /**
      * @param signed empty if the request has no signature of its own
@@ -34,10 +38,41 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         if (operation.equals("cancel-all")) {
             return new CancelAll(this, instruction).run();
         }
-        return queries.ids(instruction.key()).thenCompose(ids -> carryOut(operation, instruction, ids));
+        return prepare(operation, instruction).thenCompose(ids -> carryOut(operation, instruction, ids));
     }
 
-    private CompletableFuture<JsonObject> carryOut(String operation, Instruction instruction, Ids ids) {
+    /** Asks the venue whatever must be known before the request is sent, which is usually nothing. */
+    CompletableFuture<Ids> prepare(String operation, Instruction instruction) {
+        if (System.nanoTime() - instruction.receivedNanos() > KeySession.DEADLINE_NANOS) {
+            return CompletableFuture.failedFuture(Refusal.notCarriedOut());
+        }
+        CompletableFuture<Ids> known = queries.ids(instruction.key());
+        return operation.equals("amend")
+                ? known.thenCompose(ids -> checkRepeatedTerms(instruction, ids).thenApply(checked -> ids))
+                : known;
+    }
+
+    /** An order that is not open is left for the venue to reject. */
+    private CompletableFuture<Void> checkRepeatedTerms(Instruction instruction, Ids ids) {
+        RepeatedTerms terms = RepeatedTerms.of(instruction.fields());
+        if (terms.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        OrderName name = name(instruction.fields(), ids);
+        // After the round trip, the query reflects even an order that has just been placed elsewhere.
+        CompletableFuture<Optional<OwnOrder>> found = send(
+                        instruction, OrderRequests.roundTrip(), ids.timelines().present())
+                .thenCompose(newest -> queries.ask(instruction.key(), venue -> venue.order(0, name)));
+        return Refusal.after(LOOK_UP_NANOS, found, Refusal::notCarriedOut)
+                .thenAccept(order -> order.filter(own -> own.openQuantity() > 0).ifPresent(terms::requireThoseOf));
+    }
+
+    private static OrderName name(Query fields, Ids ids) {
+        return OrderRequests.name(fields, ids).orElseThrow(() -> Refusal.badParameter("give orderId or orderLinkId"));
+    }
+
+    /** @param ids from {@link #prepare} */
+    CompletableFuture<JsonObject> carryOut(String operation, Instruction instruction, Ids ids) {
         Query fields = instruction.fields();
         if (!operation.equals("cancel")) {
             String name = fields.text("orderLinkId", operation.equals("amend") ? fields.text("orderId", "") : "");
@@ -46,16 +81,35 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         }
         Market market = markets.findAtAnyAge(fields.category(), fields.text("symbol"));
         if (operation.equals("create")) {
-            String tag = OrderRequests.tag(fields, instruction.signature());
-            return send(
-                    instruction, OrderRequests.create(fields, market, tag, () -> lastPrice(market)), ids, market, tag);
+            return create(instruction, ids, market);
         }
-        OrderName order =
-                OrderRequests.name(fields, ids).orElseThrow(() -> Refusal.badParameter("give orderId or orderLinkId"));
+        OrderName order = name(fields, ids);
         UnsafeBuffer request = operation.equals("amend")
                 ? OrderRequests.amend(fields, market, order)
                 : OrderRequests.cancel(fields, market, order);
-        return send(instruction, request, ids, market, order.tag());
+        return sendOnce(instruction, request, ids)
+                .thenApply(outcome -> answer(outcome, instruction, ids, market, order.tag()));
+    }
+
+    /**
+     * This server can only guess on which side of the market a trigger is. The venue rejects a wrong guess, and the stop is then sent facing the other
+     * way. The first try has spent the signature, so a replay never comes to the second.
+     */
+    private CompletableFuture<JsonObject> create(Instruction instruction, Ids ids, Market market) {
+        Query fields = instruction.fields();
+        String tag = OrderRequests.tag(fields, instruction.signature());
+        boolean isGuess = OrderRequests.lacksDirection(fields, market);
+        long price = isGuess ? lastPrice(market) : 0;
+        return sendOnce(instruction, OrderRequests.create(fields, market, tag, trigger -> trigger > price), ids)
+                .thenCompose(outcome -> isGuess
+                                && outcome instanceof Response.Rejected rejection
+                                && rejection.reason() == RejectReason.WouldTrigger
+                        ? send(
+                                instruction,
+                                OrderRequests.create(fields, market, tag, trigger -> trigger <= price),
+                                ids.timelines().present())
+                        : CompletableFuture.completedFuture(outcome))
+                .thenApply(outcome -> answer(outcome, instruction, ids, market, tag));
     }
 
     private long lastPrice(Market market) {
@@ -67,28 +121,29 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         return sessions.send(instruction.key(), request, timeline, instruction.receivedNanos());
     }
 
-    private CompletableFuture<JsonObject> send(
-            Instruction instruction, UnsafeBuffer request, Ids ids, Market market, String tag) {
+    private CompletableFuture<Response> sendOnce(Instruction instruction, UnsafeBuffer request, Ids ids) {
         instruction.fields().refuseUnread();
+        return send(instruction, instruction.once(request), ids.timelines().present());
+    }
+
+    private JsonObject answer(Response outcome, Instruction instruction, Ids ids, Market market, String tag) {
         int sessionId = instruction.key().sessionId();
         long timeline = ids.timelines().present();
-        return send(instruction, instruction.once(request), timeline).thenApply(outcome -> {
-            if (outcome instanceof Response.OrderAccepted order) {
-                accepted.add(timeline, order.header());
-                return AccountDocuments.names(ids, sessionId, order.orderRef(), tag);
-            } else if (outcome instanceof Response.OrderReplaced order) {
-                return AccountDocuments.names(ids, sessionId, order.orderRef(), tag);
-            } else if (outcome instanceof Response.StopReplaced order) {
-                return AccountDocuments.names(ids, sessionId, order.orderRef(), tag);
-            } else if (outcome instanceof Response.OrderCancelled order) {
-                return AccountDocuments.names(ids, sessionId, order.orderRef(), tag);
-            } else if (outcome instanceof Response.DoneForOrder order) {
-                return AccountDocuments.names(ids, order.sessionId(), order.orderRef(), tag);
-            } else if (outcome instanceof Response.Rejected rejection) {
-                throw Rejections.of(rejection, notation(instruction.fields(), market, rejection), ids);
-            }
-            throw Refusal.unknownOutcome();
-        });
+        if (outcome instanceof Response.OrderAccepted order) {
+            accepted.add(timeline, order.header());
+            return AccountDocuments.names(ids, sessionId, order.orderRef(), tag);
+        } else if (outcome instanceof Response.OrderReplaced order) {
+            return AccountDocuments.names(ids, sessionId, order.orderRef(), tag);
+        } else if (outcome instanceof Response.StopReplaced order) {
+            return AccountDocuments.names(ids, sessionId, order.orderRef(), tag);
+        } else if (outcome instanceof Response.OrderCancelled order) {
+            return AccountDocuments.names(ids, sessionId, order.orderRef(), tag);
+        } else if (outcome instanceof Response.DoneForOrder order) {
+            return AccountDocuments.names(ids, order.sessionId(), order.orderRef(), tag);
+        } else if (outcome instanceof Response.Rejected rejection) {
+            throw Rejections.of(rejection, notation(instruction.fields(), market, rejection), ids);
+        }
+        throw Refusal.unknownOutcome();
     }
 
     /** An amendment does not name its side, and so not the asset of which it lacks some. */

@@ -27,6 +27,7 @@ public final class Web implements AutoCloseable {
             .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final Endpoints endpoints;
+    private final QueryPorts queryPorts;
     private final VenueThread orderThread;
     private final VenueThread streamThread;
     private final List<WebServer> servers;
@@ -36,6 +37,7 @@ public final class Web implements AutoCloseable {
         HistoryAccess history = new HistoryAccess(settings, markets, accountHistoryThreads);
         endpoints = new Endpoints(
                 markets, new LiveBooks(settings.venue(), markets), new Tickers(markets, history), history);
+        queryPorts = new QueryPorts(settings.venue());
         orderThread = new VenueThread(settings.venue().networks().get());
         streamThread = new VenueThread(settings.venue().networks().get());
         PrivateApi api = privateApi(settings, markets, endpoints.books(), history);
@@ -47,7 +49,7 @@ public final class Web implements AutoCloseable {
 
     private PrivateApi privateApi(WebSettings settings, Markets markets, LiveBooks books, HistoryAccess history) {
         List<InetSocketAddress> gateways = settings.venue().orders();
-        KeyQueries queries = new KeyQueries(settings.venue(), markets, history, keyThreads);
+        KeyQueries queries = new KeyQueries(settings.venue(), queryPorts, markets, history, keyThreads);
         AcceptanceTimes accepted = new AcceptanceTimes();
         return new PrivateApi(
                 new Keyring(settings),
@@ -59,7 +61,7 @@ public final class Web implements AutoCloseable {
 
     /** Returns the port. It answers that it is unavailable until it has heard from the venue. */
     public int start() {
-        List.of(endpoints.markets(), endpoints.books(), endpoints.tickers(), orderThread, streamThread)
+        List.of(endpoints.markets(), endpoints.books(), endpoints.tickers(), queryPorts, orderThread, streamThread)
                 .forEach(task -> followers.execute(() -> repeat(task)));
         servers.forEach(server -> vertx.deployVerticle(server)
                 .toCompletionStage()

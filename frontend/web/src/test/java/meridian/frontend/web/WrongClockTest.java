@@ -43,7 +43,7 @@ class WrongClockTest {
         assertThat(millisAhead(request)).isEqualTo(1_000);
     }
 
-    private static byte[] order() {
+    static byte[] order() {
         byte[] order = new byte[Envelope.HEADER_BYTES + ExtendedOrderEncoder.BLOCK_LENGTH];
         Envelope.begin(new ExtendedOrderEncoder(), new MessageHeaderEncoder(), new UnsafeBuffer(order), 0);
         return order;

@@ -1,0 +1,42 @@
+package meridian.frontend.web;
+
+import java.util.concurrent.TimeUnit;
+import meridian.client.query.QueryClient;
+import meridian.client.query.QueryException;
+import meridian.platform.Clock;
+import meridian.platform.net.ClientNetwork;
+
+/** Its thread keeps asking the ports for queries, so that no key has to wait to find out that they are silent. Any thread may read it. */
+final class QueryPorts implements Runnable {
+    private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
+    private final WebSettings.Login login;
+    private volatile long answeredNanos = System.nanoTime();
+
+    QueryPorts(WebSettings.Login login) {
+        this.login = login;
+    }
+
+    @Override
+    public void run() {
+        try (ClientNetwork network = login.networks().get();
+                QueryClient venue =
+                        new QueryClient(network, Clock.SYSTEM, login.queries(), login.sessionId(), login.password())) {
+            for (; !Thread.currentThread().isInterrupted(); network.poll(venue.idleNanos())) {
+                if (System.nanoTime() - answeredNanos >= INTERVAL_NANOS) {
+                    venue.sessionKind(login.sessionId());
+                    answeredNanos = System.nanoTime();
+                }
+                venue.doWork(System.nanoTime());
+            }
+        } catch (QueryException unanswered) {
+            // They count as silent until the next run has an answer.
+        }
+    }
+
+    /** As they are while no risk replica runs. */
+    boolean areSilent() {
+        return System.nanoTime() - answeredNanos > SILENCE_NANOS;
+    }
+}
