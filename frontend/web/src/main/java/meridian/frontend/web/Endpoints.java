@@ -65,7 +65,7 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
         Ids ids = markets.ids();
         NavigableMap<Long, JsonObject> trades = new TreeMap<>();
         for (Market market : everListed(query)) {
-            history.ask(market, Long.MAX_VALUE, past -> past.lastTrades(limit))
+            history.ask(market, Long.MAX_VALUE, query.receivedNanos, past -> past.lastTrades(limit))
                     .forEach(trade -> trades.put(
                             trade.executionId(),
                             JsonObject.of("execId", ids.madeBy(trade.sequence(), trade.executionId()))
@@ -94,6 +94,7 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
             history.ask(
                             market,
                             beforeNanos,
+                            query.receivedNanos,
                             past -> past.candles(fromNanos, beforeNanos, minute -> interval.start(millis(minute), 0)))
                     .forEach((period, candle) ->
                             periods.merge(period, DecimalCandle.of(candle, market), DecimalCandle::joinedWith));
@@ -113,7 +114,11 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
         long beforeNanos = MILLISECONDS.toNanos(query.millis("endTime", millis(markets.venueNanos())) + 1);
         NavigableMap<Long, JsonObject> rates = new TreeMap<>();
         for (Market market : everListed(query)) {
-            history.ask(market, beforeNanos, past -> past.fundings(fromNanos, beforeNanos, limit, oldest))
+            history.ask(
+                            market,
+                            beforeNanos,
+                            query.receivedNanos,
+                            past -> past.fundings(fromNanos, beforeNanos, limit, oldest))
                     .forEach(funding -> rates.put(
                             funding.timeNanos(),
                             JsonObject.of("symbol", market.symbol())

@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import meridian.history.read.MarketHistory;
 import meridian.history.sql.Progress;
 import meridian.history.sql.Sql;
@@ -21,7 +22,12 @@ import org.slf4j.LoggerFactory;
 /** The history's database, with a connection for each thread that asks. Calls block, unless they say otherwise. */
 final class HistoryAccess {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryAccess.class);
+    /** An answer has all that had happened this long before its request. */
+    private static final long FRESH_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** A history that is further behind is not waited for. */
     private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private static final long CATCH_UP_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long LONGEST_VISIT_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -54,7 +60,8 @@ final class HistoryAccess {
             for (long startNanos = System.nanoTime();
                     System.nanoTime() - startNanos < CATCH_UP_NANOS && leftNanos() > 0;
                     LockSupport.parkNanos(POLL_NANOS)) {
-                Optional<Found<T>> found = readInTurn(Math.max(sequence, leastSequence), reading)
+                Optional<Found<T>> found = readInTurn(
+                                () -> dueNanos(receivedNanos), Math.max(sequence, leastSequence), reading)
                         .completeOnTimeout(Optional.empty(), leftNanos(), TimeUnit.NANOSECONDS)
                         .join();
                 if (found.isPresent()) {
@@ -89,11 +96,31 @@ final class HistoryAccess {
     }
 
     /** @param neededNanos the answer would be wrong if the history ended well before this, or before now if that is earlier */
-    <T> T ask(Market market, long neededNanos, Question<T> question) {
-        long dueNanos = Math.min(neededNanos, markets.venueNanos() - STALE_NANOS);
-        return read(dueNanos, 0, sql -> question.ask(new MarketHistory(sql, market.id())))
-                .orElseThrow()
+    <T> T ask(Market market, long neededNanos, long receivedNanos, Question<T> question) {
+        long dueNanos = Math.min(neededNanos, dueNanos(receivedNanos));
+        do {
+            Optional<Found<T>> found = read(dueNanos, 0, about(market, question));
+            if (found.isPresent()) {
+                return found.get().value();
+            }
+            LockSupport.parkNanos(POLL_NANOS);
+        } while (System.nanoTime() - receivedNanos < CATCH_UP_NANOS);
+        throw outOfDate();
+    }
+
+    /** For a sum over a day, in which the last seconds hardly count. */
+    <T> T askAtOnce(Market market, Question<T> question) {
+        return read(markets.venueNanos() - STALE_NANOS, 0, about(market, question))
+                .orElseThrow(HistoryAccess::outOfDate)
                 .value();
+    }
+
+    private static <T> Reading<T> about(Market market, Question<T> question) {
+        return sql -> question.ask(new MarketHistory(sql, market.id()));
+    }
+
+    private long dueNanos(long receivedNanos) {
+        return markets.venueNanos() - (System.nanoTime() - receivedNanos) - FRESH_NANOS;
     }
 
     /** Each of its reads waits until the history has the record with that number. */
@@ -103,19 +130,20 @@ final class HistoryAccess {
 
     /** For what an answer can do without. It does not block. */
     <T> CompletableFuture<Optional<T>> readIfPrompt(Reading<T> reading) {
-        return readInTurn(0, reading)
+        return readInTurn(() -> markets.venueNanos() - STALE_NANOS, 0, reading)
                 .completeOnTimeout(Optional.empty(), PROMPT_MILLIS, TimeUnit.MILLISECONDS)
                 .handle((found, unavailable) -> unavailable == null ? found.map(Found::value) : Optional.empty());
     }
 
     /** One that has been completed before its turn is not made. */
-    private <T> CompletableFuture<Optional<Found<T>>> readInTurn(long leastSequence, Reading<T> reading) {
-        return CompletableFuture.supplyAsync(
-                () -> read(markets.venueNanos() - STALE_NANOS, leastSequence, reading), accountThreads);
+    private <T> CompletableFuture<Optional<Found<T>>> readInTurn(
+            LongSupplier dueNanos, long leastSequence, Reading<T> reading) {
+        return CompletableFuture.supplyAsync(() -> read(dueNanos.getAsLong(), leastSequence, reading), accountThreads);
     }
 
-    /** Refuses if the history ends before that time, and is empty unless it has that record. */
+    /** Is empty unless the history has reached that time and that record. Refuses if it is far short of the time. */
     private <T> Optional<Found<T>> read(long dueNanos, long leastSequence, Reading<T> reading) {
+        long hopefulNanos = Math.min(dueNanos, markets.venueNanos() - STALE_NANOS);
         Sql sql = idle.poll();
         try {
             if (sql == null) {
@@ -129,8 +157,10 @@ final class HistoryAccess {
             }
             Optional<Progress> sound = found.filter(progress -> progress.clusterId() == settings.clusterId()
                     && progress.abandonedAfter().isEmpty()
-                    && progress.timeNanos() >= dueNanos);
-            Optional<Found<T>> answer = sound.isPresent() && sound.get().sequence() >= leastSequence
+                    && progress.timeNanos() >= hopefulNanos);
+            Optional<Found<T>> answer = sound.isPresent()
+                            && sound.get().sequence() >= leastSequence
+                            && sound.get().timeNanos() >= dueNanos
                     ? Optional.of(new Found<>(reading.read(sql), sound.get().sequence()))
                     : Optional.empty();
             sql.commit();

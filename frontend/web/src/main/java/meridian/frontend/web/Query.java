@@ -24,6 +24,8 @@ final class Query {
     private static final Pattern WHOLE_NUMBER = Pattern.compile("[0-9]{1,18}");
     private static final Pattern DECIMAL = Pattern.compile("[0-9.]{1,40}([eE][-+]?[0-9]{1,2})?");
 
+    final long receivedNanos = System.nanoTime();
+
     private final Map<String, String> values = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     private final Set<String> unread = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
     private final Set<String> ambiguous = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);

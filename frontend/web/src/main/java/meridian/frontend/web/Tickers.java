@@ -39,9 +39,8 @@ final class Tickers implements Runnable {
                 long fromNanos = markets.venueNanos() - DAY_NANOS;
                 days.put(
                         market.id(),
-                        history.ask(
+                        history.askAtOnce(
                                 market,
-                                Long.MAX_VALUE,
                                 past -> new Day(
                                         System.nanoTime(),
                                         past.candles(fromNanos, Long.MAX_VALUE, minute -> fromNanos)
