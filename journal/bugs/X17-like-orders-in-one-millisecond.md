@@ -10,8 +10,8 @@ Without an `orderLinkId`, the two requests are the same in every byte.
 
 ## Fix
 
-None can exist. Whatever carried out the second would also carry out a replay, which must be refused. Give each order an `orderLinkId`.
+None can exist. Whatever carried out the second would also carry out a replay, which must be refused. The address and the connection do not tell them apart either: ccxt sends simultaneous requests on separate connections, and so does a proxy that repeats one. The sender is told the truth, and can send again. Give each order an `orderLinkId`.
 
 ## Test
 
-`mistakes` in `testing/ccxt/private.test.js` shows the refusal. A test that expected two orders would contradict it.
+`mistakes` in `testing/ccxt/private.test.js` shows the refusal. `WebAnswersTest.likeOrdersOfOneMillisecondBothCount` expects two orders from the same bytes, and is expected to fail.

@@ -1,6 +1,6 @@
 # X32: A WebSocket's `auth` can be replayed
 
-Status: open.
+Status: partly fixed. A copy still works from its owner's address, or at a server that has not seen the original.
 
 Found by: the design of signatures ([530](../530-a-signed-request-acts-once.md)). Whoever has a copy can open connections until it expires, at most a minute later.
 
@@ -10,9 +10,16 @@ Bybit's `auth` signs only its time of expiry.
 
 ## Fix
 
-None has been built. Two honest connections that sign in the same millisecond send the same bytes, and the manual lets a program use one `auth` for several. A server's own memory would not hold at another server, and the venue spends a signature only for a key that may trade.
+A server remembers which address first used each `auth`, and refuses it from any other with 10004. ccxt then signs afresh.
+
+It cannot refuse every second use. ccxt opens its two private sockets with the same bytes if it signs them in one millisecond, and the manual lets a program use one `auth` for several.
+Nor can the venue remember for all servers. It spends a signature only under a key's login for orders, which a key that only reads lacks. Any other would displace the server that is trading for it, and no stream could be opened without a leader.
 HTTPS is required beyond loopback, so a copy must come from the client's or the server's side of it.
 
 ## Test
 
-`WebAnswersTest.aCopiedAuthIsRefused` is expected to fail.
+`anAuthServesOnlyTheAddressThatUsedItFirst` in `testing/ccxt/guards.test.js`, which failed before. `WebAnswersTest.aCopiedAuthIsRefused` is expected to fail.
+
+## Cost
+
+A program with several addresses needs an `auth` for each. A server keeps up to 100,000 signatures for a minute.

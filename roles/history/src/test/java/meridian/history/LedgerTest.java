@@ -97,6 +97,28 @@ class LedgerTest {
                         "a funding time");
     }
 
+    /** The database adds all that came in before any that went out. */
+    @Test
+    void moneyCanGoRoundUntilItsTurnoverOverflows() throws SQLException {
+        Database database = database("turnover");
+        Core core = write(VENUE, database, 0, 1_000);
+        try (Sql sql = database.connectToMaintain()) {
+            for (int round = 0; round < 20; round++) {
+                sql.update(
+                        "insert into transfers values (1, 1, 'Deposit', -2, 999, 1, ?1, null), (1, 1, 'Withdrawal', 999, -2, 1, ?1, null)",
+                        999_999_999_999_999_999L);
+            }
+            sql.commit();
+            List<Statement.Line> lines = new ArrayList<>();
+            new Statement(999, 2, 3).forEach(new HistoryReader(sql, CLUSTER), lines::add);
+            assertThat(lines)
+                    .hasSize(2)
+                    .allSatisfy(line -> assertThat(line.balance()).isZero());
+            assertThat(new AccountHistory(sql, 999).changes(0, 1)).containsEntry(1, 0L);
+        }
+        assertThat(differences(database, core)).isEmpty();
+    }
+
     @Test
     void theEventsOfQuotesAddUpToThoseThatAreOpen() throws SQLException {
         Set<String> seen = new HashSet<>();

@@ -243,8 +243,9 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
     public Map<Integer, Long> changes(long afterNanos, long throughSequence) throws SQLException {
         Map<Integer, Long> changes = new HashMap<>();
         sql.forEach(
-                "select asset_id, sum(amount) from ledger where account_id = ? and time_nanos > ? and sequence <= ? group by asset_id",
-                row -> changes.put(row.getInt(1), row.getLong(2)),
+                "select asset_id, " + Sums.of("amount")
+                        + " from ledger where account_id = ? and time_nanos > ? and sequence <= ? group by asset_id",
+                row -> changes.put(row.getInt(1), Sums.read(row)),
                 accountId,
                 afterNanos,
                 throughSequence);

@@ -17,14 +17,14 @@ import meridian.history.rows.VenueAccount;
 /** Adds up the whole ledger and every fill, and holds the sums against a core at the same record. */
 public final class Reconciliation {
     private static final String BALANCES =
-            "select account_id, asset_id, sum(amount) from ledger group by account_id, asset_id";
+            "select account_id, asset_id, " + Sums.of("amount") + " from ledger group by account_id, asset_id";
     private static final String POSITIONS = """
-            select account_id, instrument_id, sum(size) from (
+            select account_id, instrument_id, %s from (
                 select account_id, instrument_id, size from opening_positions
                 union all
                 select account_id, instrument_id, case when side = 'Buy' then quantity else -quantity end
                 from fills where base_asset_id is null) as changes
-            group by account_id, instrument_id""";
+            group by account_id, instrument_id""".formatted(Sums.of("size"));
 
     /** @param holding the symbol of an asset or of a perpetual */
     public record Difference(int accountId, String holding, BigDecimal inHistory, BigDecimal inCore) {}
@@ -86,7 +86,7 @@ public final class Reconciliation {
             throws SQLException {
         Map<Key, Long> missing = new HashMap<>(inCore);
         history.sql.forEach(
-                sums, row -> missing.merge(new Key(row.getInt(1), row.getInt(2)), -row.getLong(3), Long::sum));
+                sums, row -> missing.merge(new Key(row.getInt(1), row.getInt(2)), -Sums.read(row), Long::sum));
         missing.forEach((key, amount) -> {
             if (amount != 0) {
                 HistoryReader.Asset unit = units.apply(key.holdingId());

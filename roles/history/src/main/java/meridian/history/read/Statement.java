@@ -24,8 +24,9 @@ public record Statement(int accountId, long fromNanos, long beforeNanos) {
     public void forEach(HistoryReader history, Consumer<Line> handler) throws SQLException {
         Map<Integer, Long> balances = new TreeMap<>();
         history.sql.forEach(
-                "select asset_id, sum(amount) from ledger where account_id = ? and time_nanos < ? group by asset_id",
-                row -> balances.put(row.getInt(1), row.getLong(2)),
+                "select asset_id, " + Sums.of("amount")
+                        + " from ledger where account_id = ? and time_nanos < ? group by asset_id",
+                row -> balances.put(row.getInt(1), Sums.read(row)),
                 accountId,
                 fromNanos);
         showBalances(history, "BroughtForward", balances, handler);

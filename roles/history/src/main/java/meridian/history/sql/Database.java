@@ -8,8 +8,13 @@ import meridian.platform.config.DatabaseFile;
 /** What differs between the two kinds of database. Its {@code toString} says where it is, and holds no password. */
 public interface Database {
     static Database of(DatabaseFile.Settings settings) {
+        return of(settings, 60);
+    }
+
+    /** @param patienceSeconds for a PostgreSQL server that does nothing */
+    static Database of(DatabaseFile.Settings settings, int patienceSeconds) {
         return settings instanceof DatabaseFile.Server server
-                ? new PostgresDatabase(server)
+                ? new PostgresDatabase(server, patienceSeconds)
                 : new SqliteDatabase(((DatabaseFile.Embedded) settings).file());
     }
 

@@ -15,30 +15,44 @@ import org.postgresql.copy.CopyIn;
 import org.postgresql.ds.PGSimpleDataSource;
 
 final class PostgresDatabase implements Database {
-    private static final int PATIENCE_SECONDS = 60;
+
     private static final int SERVING_SECONDS = 5;
 
     /** The server works on one piece while the next is written. */
     private static final int PIECE_CHARS = 64 << 10;
 
     private final DatabaseFile.Server server;
+    private final int patienceSeconds;
 
-    PostgresDatabase(DatabaseFile.Server server) {
+    PostgresDatabase(DatabaseFile.Server server, int patienceSeconds) {
+        this.patienceSeconds = patienceSeconds;
         this.server = server;
     }
 
     @Override
     public void migrate() throws SQLException {
-        Migrations.apply(source(), "common", "postgresql");
+        Migrations.apply(promptSource(), roleSource(), "common", "postgresql");
     }
 
     @Override
     public Sql connectToAppend() throws SQLException {
-        PGSimpleDataSource source = source();
-        source.setSocketTimeout(PATIENCE_SECONDS);
-        source.setOptions("-c idle_in_transaction_session_timeout=" + PATIENCE_SECONDS
+        PGSimpleDataSource source = promptSource();
+        source.setOptions(source.getOptions() + " -c idle_in_transaction_session_timeout=" + patienceSeconds
                 + "s -c tcp_keepalives_idle=30 -c tcp_keepalives_interval=5");
         return new Sql(source.getConnection());
+    }
+
+    private PGSimpleDataSource promptSource() {
+        PGSimpleDataSource source = roleSource();
+        source.setSocketTimeout(patienceSeconds);
+        return source;
+    }
+
+    /** The server gives up on a lock too, or each of the role's attempts would leave a process waiting there. */
+    private PGSimpleDataSource roleSource() {
+        PGSimpleDataSource source = source();
+        source.setOptions("-c lock_timeout=" + patienceSeconds + "s");
+        return source;
     }
 
     @Override
@@ -148,6 +162,8 @@ final class PostgresDatabase implements Database {
         source.setPassword(server.password());
         source.setApplicationName("meridian");
         source.setTcpKeepAlive(true);
+        source.setLoginTimeout(patienceSeconds);
+        source.setSocketFactory(TimedSockets.class.getName());
         source.setSslMode(server.authority().isPresent() ? "verify-full" : "disable");
         server.authority().ifPresent(file -> source.setSslRootCert(file.toString()));
         return source;

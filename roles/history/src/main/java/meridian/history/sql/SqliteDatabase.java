@@ -23,7 +23,8 @@ final class SqliteDatabase implements Database {
 
     @Override
     public void migrate() throws SQLException {
-        Migrations.apply(source(new SQLiteConfig()), "common");
+        DataSource source = source(new SQLiteConfig());
+        Migrations.apply(source, source, "common");
     }
 
     @Override

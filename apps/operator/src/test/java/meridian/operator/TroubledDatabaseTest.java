@@ -1,0 +1,91 @@
+package meridian.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import meridian.history.sql.Database;
+import meridian.history.sql.Sql;
+import meridian.platform.config.DatabaseFile;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The history role's connections to a PostgreSQL that is in trouble. No node runs. */
+@Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TroubledDatabaseTest extends HistoryScene {
+    private Postgres postgres;
+    private Database database;
+    private Database impatient;
+
+    @BeforeEach
+    void start() throws Exception {
+        create(layout().withKeys());
+        postgres = new Postgres(cluster.config().keys().orElseThrow().node(HISTORY));
+        Path file = Files.writeString(
+                DatabaseFile.beside(cluster.clusterFile()), postgres.settings(Path.of("keys/authorities/nodes.pem")));
+        postgres.start();
+        database = Database.of(DatabaseFile.read(file));
+        impatient = Database.of(DatabaseFile.read(file), 2);
+        onceItAnswers(database).close();
+        database.migrate();
+    }
+
+    @Test
+    void aLockOnTheListOfMigrationsIsNotAwaitedForEver() throws SQLException {
+        try (Sql holder = connect()) {
+            holder.update("lock table flyway_schema_history");
+            assertThatThrownBy(impatient::migrate).isInstanceOf(SQLException.class);
+        }
+    }
+
+    @Test
+    void norIsAServerThatHasStoppedReading() throws Exception {
+        String moreThanSocketsHold = "x".repeat(32 << 20);
+        try (Sql sql = onceItAnswers(impatient)) {
+            postgres.signal("STOP");
+            assertThatThrownBy(() -> sql.update("update transfers set reference = ?", moreThanSocketsHold))
+                    .isInstanceOf(SQLException.class);
+        }
+    }
+
+    /** Loading it drops only what it has itself, and so leaves what later migrations have made. */
+    @Test
+    void aDumpOfAnEarlierReleaseCanBeLoadedOverAnUpgradedDatabase() throws Exception {
+        postgres.client(
+                "psql",
+                "-c",
+                "drop table mendings; drop function require_progress cascade; delete from flyway_schema_history where version > '3'");
+        postgres.client("pg_dump", "-Fc", "-f", "dump");
+        database.migrate();
+        postgres.client("pg_restore", "--clean", "dump");
+
+        database.migrate();
+        try (Sql sql = connect()) {
+            assertThat(sql.update("delete from mendings")).isZero();
+            assertThatThrownBy(() -> sql.update("insert into transfers select * from transfers"))
+                    .hasMessageContaining("takes no rows from elsewhere");
+        }
+    }
+
+    private static Sql onceItAnswers(Database database) throws InterruptedException {
+        while (true) {
+            try {
+                return database.connectToAppend();
+            } catch (SQLException starting) {
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    @AfterEach
+    void stopPostgres() throws IOException {
+        if (postgres != null) {
+            postgres.close();
+        }
+    }
+}
