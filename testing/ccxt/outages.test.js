@@ -6,7 +6,7 @@ import { createServer } from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
 import WebSocket from 'ws';
 import { authArgs, newReader, newTrader, place, play } from './scenes.js';
-import { connect, createKey, eventually, meridian, startWebServer, url, webCommand } from './venue.js';
+import { connect, createKey, eventually, meridian, patiently, startWebServer, url, webCommand } from './venue.js';
 
 const SPOT = 'BTC/USD';
 
