@@ -20,12 +20,16 @@ final class PlantedBug {
     private PlantedBug() {}
 
     /**
-     * The present build, except that its core throws on an order of {@link #FATAL_QUANTITY}, when a disconnection cancels orders, and
+     * The present build, except that its core throws on an order of {@link #FATAL_QUANTITY}, when a session's first disconnection cancels its orders, and
      * when a timeline ends a trader's requests.
      */
     static Distribution buildIn(Path directory) throws IOException {
         plant(directory, "trading/OrderEntry.java", "onNewOrder", "request.quantity() == " + FATAL_QUANTITY);
-        plant(directory, "trading/MassCancels.java", "ofSession", "reason == CancelReason.Disconnected");
+        plant(
+                directory,
+                "trading/MassCancels.java",
+                "ofSession",
+                "reason == CancelReason.Disconnected && state.logins.epoch(session.id()) == 1");
         plant(directory, "state/RequestEnds.java", "record", "true");
         List<String> classPath = new ArrayList<>(Distribution.current().classPath());
         classPath.add(0, directory.toString());

@@ -149,16 +149,17 @@ class PoisonedRecordTest {
 
     @Test
     void tradingResumesAfterARejectedLoginLogoutAndTimeline() {
-        Shell.succeed(cluster.directory(), "open-session 70 --account 11 --cancel-on-disconnect");
         long login;
-        try (TraderClient first = cluster.venue().as(70).trader(response -> {})) {
+        try (TraderClient first = logInWithCancelOnDisconnect(70)) {
             Venue.outcome(first.massCancel(0));
-            CompletableFuture<String> second =
-                    CompletableFuture.supplyAsync(() -> meridian("cancel --whole-account -s 70"));
+            var second = CompletableFuture.supplyAsync(() -> meridian("cancel --whole-account --take-over -s 70"));
             login = rejectNext(0, "a login of session 70");
             assertThat(second).succeedsWithin(PATIENCE);
         }
-        long logout = rejectNext(login, "of session 70");
+        expectAliceToTrade();
+
+        logInWithCancelOnDisconnect(71).close();
+        long logout = rejectNext(login, "a logout of session 71");
         expectAliceToTrade();
 
         restart(cluster.config().nodes(), faulty);
@@ -167,6 +168,11 @@ class PoisonedRecordTest {
         rejectNext(logout, "the start of a timeline");
         expectAliceToTrade();
         expectAgreementWithAReplay();
+    }
+
+    private TraderClient logInWithCancelOnDisconnect(int session) {
+        Shell.succeed(cluster.directory(), "open-session " + session + " --account 11 --cancel-on-disconnect");
+        return cluster.venue().as(session).trader(response -> {});
     }
 
     private long rejectNext(long after, String what) {

@@ -106,8 +106,8 @@ class TagsAndAmendmentsTest {
         assertThat(read("account 73 -s 72")).contains("3999.5", "fee tier 3", "sub-account of account 72");
         assertThat(read("account -s 72")).contains("sub-accounts are [73]");
         assertThat(refusal("account 72 -s 73")).contains("NotPermitted");
-        String password = succeed("api-key create 72 --trade --new-session 74")
-                .replaceAll("(?s).*\\bpassword\\W+(\\w{10}).*", "$1");
+        String password =
+                succeed("api-key create 72 --trade --new-session 74").replaceAll("(?s).*\\npassword +(\\S+).*", "$1");
         cluster.venue().passwords().put(74, password);
         assertThat(refusal("account 73 -s 74")).contains("NotPermitted");
 

@@ -64,6 +64,17 @@ final class Families {
                 dice.scaleUpTo(world.pennies ? 5_000 : 1L << 40));
     }
 
+    /** A new sub-account has no balance yet, so each of these needs memory. */
+    void fundANewcomer(Runnable meanwhile) {
+        Owner parent = dice.favourite(world.owners);
+        Owner child = new Owner(++lastAccountId);
+        open(child.accountId, parent);
+        meanwhile.run();
+        for (int assetId = 2; assetId <= 4; assetId++) {
+            move(dice.pick(parent.sessions), parent, child, assetId, 1);
+        }
+    }
+
     private boolean open(int accountId, Owner parent) {
         return tape.request(
                 World.OPERATOR,

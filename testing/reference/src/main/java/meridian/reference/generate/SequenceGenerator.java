@@ -167,6 +167,12 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(Feature.SUB_ACCOUNTS, 8, families::open);
         weigh(Feature.SUB_ACCOUNTS, 150, families::moveFunds);
         if (world.newestVersion() >= 5) {
+            weigh(Feature.SUB_ACCOUNTS, 10, unspoiled(1, () -> {
+                families.fundANewcomer(() -> nodes.announceHeap(32));
+                nodes.announceHeap(4_096);
+            }));
+        }
+        if (world.newestVersion() >= 5) {
             weigh(Feature.SUB_ACCOUNTS, 20, () -> {
                 nodes.announceHeap(1);
                 families.moveFunds();
