@@ -29,6 +29,9 @@ public final class Numbering {
     /** The writer of ticks, and of each timeline's first record. No node has this ID. */
     private static final int THE_SEQUENCERS = 0;
 
+    /** From this cluster version, a block names the batches of the nodes' own messages. */
+    static final int ORIGINS_VERSION = 5;
+
     private static final long LOGGED_IN = 1;
     /** The holder of a login that came without a ticket, which only a cluster without keys takes. */
     private static final long ANYBODY = 0;
@@ -36,8 +39,8 @@ public final class Numbering {
     /** By session ID: its epoch and the logged-in bit, its highest client order ID, and the submitter that holds its login. */
     private final Table sessions;
 
-    /** By submitter: its highest batch number, and the sequence number at which it was last heard. */
     private final Table submitters;
+    private final SeenBatches seen;
 
     private final BlockBuilder block = new BlockBuilder();
     private long sequence;
@@ -51,6 +54,7 @@ public final class Numbering {
     public Numbering(NumberingState state) {
         sessions = new Table(state.sessions());
         submitters = new Table(state.submitters());
+        seen = new SeenBatches(submitters);
         sequence = state.sequence();
         digest = state.digest();
         timeNanos = state.timeNanos();
@@ -98,15 +102,15 @@ public final class Numbering {
             block.add(RecordKind.TICK, THE_SEQUENCERS, entry, 0, 0);
         }
         for (int batch = Entry.HEADER_BYTES; batch < entry.capacity(); batch += Batch.length(entry, batch)) {
-            if (isFirstCopy(Batch.submitter(entry, batch), Batch.number(entry, batch))) {
+            if (seen.isFirstCopy(Batch.submitter(entry, batch), Batch.number(entry, batch), sequence)) {
                 applyBatch(entry, batch);
             }
         }
     }
 
     /**
-     * Goes on with a block whose entry is lost. Its records say what it did to the sessions, but not from which batches they
-     * came. False if it does not follow the last.
+     * Goes on with a block whose entry is lost. Its records say what it did to the sessions, and its origins which batches of the nodes'
+     * own messages it has. False if it does not follow the last.
      */
     public boolean adopt(Block next) {
         if (next.firstSequence() != sequence + 1 || next.previousDigest() != digest) {
@@ -118,6 +122,7 @@ public final class Numbering {
                         (number, time, kind, writerId, payload, offset, length) ->
                                 redo(kind, writerId, holderOf(payload, offset, length)),
                         Long.MAX_VALUE);
+        next.forEachOrigin((origin, number) -> seen.isFirstFrom(origin, number, sequence));
         sequence = next.lastSequence();
         digest = next.digest();
         timelines = timelines.through(next);
@@ -152,55 +157,43 @@ public final class Numbering {
         }
     }
 
-    private boolean isFirstCopy(long submitter, long number) {
-        int row = submitters.find(submitter);
-        if (row == Table.ABSENT) {
-            row = rowForNew(submitter);
-        } else if (number <= submitters.first(row)) {
-            return false;
-        }
-        submitters.set(row, number, sequence);
-        return true;
-    }
-
-    private int rowForNew(long submitter) {
-        int ofNode = 0;
-        int quietest = Table.ABSENT;
-        for (int row = 0; row < submitters.rows(); row++) {
-            if (Batch.nodeOf(submitters.key(row)) == Batch.nodeOf(submitter)) {
-                ofNode++;
-                if (quietest == Table.ABSENT || submitters.second(row) < submitters.second(quietest)) {
-                    quietest = row;
-                }
-            }
-        }
-        if (ofNode < MAX_SUBMITTERS) {
-            return submitters.add(submitter);
-        }
-        submitters.rekey(quietest, submitter);
-        return quietest;
-    }
-
     private void applyBatch(DirectBuffer entry, int batch) {
         int length = Batch.length(entry, batch);
         if (!Batch.isWellFormed(entry, batch, length)) {
             throw new IllegalStateException("the log holds a batch that this binary cannot read");
         }
         retainFrom = Math.max(retainFrom, Math.min(sequence + 1, Batch.releaseBefore(entry, batch)));
+        boolean hasService = false;
         // Each session's row is a wait for memory, and in a loop this short the waits overlap.
         for (int input = batch + Batch.HEADER_BYTES; input < batch + length; input = Batch.nextInput(entry, input)) {
             sessions.touch(Batch.writerId(entry, input));
+            hasService |= Batch.kind(entry, input) == RecordKind.SERVICE
+                    && !isForged(RecordKind.SERVICE, Batch.writerId(entry, input), entry, input);
         }
         long submitter = Batch.submitter(entry, batch);
+        boolean repeatsService = Entry.version(entry) >= ORIGINS_VERSION
+                && hasService
+                && !nameOrigin(submitter, Batch.number(entry, batch));
         for (int input = batch + Batch.HEADER_BYTES; input < batch + length; input = Batch.nextInput(entry, input)) {
             RecordKind kind = Batch.kind(entry, input);
             int writerId = Batch.writerId(entry, input);
             if (!isForged(kind, writerId, entry, input)
+                    && !(repeatsService && kind == RecordKind.SERVICE)
                     && admits(
                             kind, submitter, writerId, Batch.epoch(entry, input), Batch.clientOrderId(entry, input))) {
                 block.add(kind, writerId, entry, input + Batch.INPUT_HEADER_BYTES, Batch.payloadBytes(entry, input));
             }
         }
+    }
+
+    /** False if a block that was adopted has named this batch already. */
+    private boolean nameOrigin(long submitter, long number) {
+        long origin = seen.originOf(submitter);
+        boolean isFirst = seen.isFirstFrom(origin, number, sequence);
+        if (isFirst) {
+            block.addOrigin(origin, number);
+        }
+        return isFirst;
     }
 
     /** Whether a node has written what only the sequencers may. */

@@ -25,6 +25,20 @@ public record NumberingState(
         return Table.hashOf(sessions) + Table.hashOf(submitters) == tableHash;
     }
 
+    NumberingState withSubmitters(Table table) {
+        return new NumberingState(
+                sequence,
+                digest,
+                timeNanos,
+                retainFrom,
+                fingerprint,
+                Table.hashOf(sessions) + table.hash(),
+                sessions,
+                table.copyOfCells(),
+                timelines,
+                leadNanos);
+    }
+
     public HistoryEnd end() {
         return new HistoryEnd(timelines, sequence);
     }

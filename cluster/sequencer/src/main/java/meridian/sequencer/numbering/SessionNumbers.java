@@ -22,12 +22,13 @@ public record SessionNumbers(int sessionId, long epoch, boolean loggedIn, long l
                 .sorted(Comparator.comparingInt(SessionNumbers::sessionId))
                 .toList();
         return stateOf(
-                sessions,
-                last.sequence(),
-                last.digest(),
-                last.timeNanos(),
-                last.retainFrom(),
-                last.timelines().then(timelineId, last.sequence() + 1, last.timeNanos()));
+                        sessions,
+                        last.sequence(),
+                        last.digest(),
+                        last.timeNanos(),
+                        last.retainFrom(),
+                        last.timelines().then(timelineId, last.sequence() + 1, last.timeNanos()))
+                .withSubmitters(SeenBatches.originsIn(new Table(last.submitters())));
     }
 
     /** The state after a record, when every submitter has ended. The stream holds nothing up to there. */

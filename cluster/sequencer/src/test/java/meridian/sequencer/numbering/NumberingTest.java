@@ -24,7 +24,6 @@ import meridian.stream.ingress.Batch;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NumberingTest {
     private static final int ALICE = 7;
@@ -32,6 +31,7 @@ class NumberingTest {
     private Numbering numbering = new Numbering(NumberingState.EMPTY);
     private long batches;
     private Block block;
+    private int version = ClusterVersions.FIRST;
 
     private record Input(RecordKind kind, int writerId, int epoch, long id) {}
 
@@ -219,16 +219,42 @@ class NumberingTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "X10: blocks do not say from which batches they came",
-            withExceptions = AssertionError.class)
     void aNodesMessageThatWasPutBackIsNotNumberedAgain() {
-        Batch resent = batch(1, 1, new Input(RecordKind.SERVICE, 5, 0, 0));
-        apply(false, 0, resent);
-        numbering = new Numbering(NumberingState.EMPTY);
-        numbering.adopt(block);
+        Batch resent = numberAndAdoptAMessage();
 
         assertThat(apply(false, 0, resent)).isEmpty();
+    }
+
+    @Test
+    void norIsItAfterAPromotionWhereverASequencerBeganToFollow() {
+        Batch resent = numberAndAdoptAMessage();
+        NumberingState followed = SessionNumbers.promoted(numbering.state(), -7);
+        numbering = new Numbering(NumberingState.EMPTY);
+        apply(false, 0, batch(2, 1, login(0)), resent);
+        assertThat(SessionNumbers.promoted(numbering.state(), -7))
+                .usingRecursiveComparison()
+                .isEqualTo(followed);
+        assertThat(followed.isIntact()).isTrue();
+        numbering = new Numbering(followed);
+
+        assertThat(apply(false, 0, resent)).isEmpty();
+    }
+
+    @Test
+    void theSameBytesInAnotherBatchAreNumberedAfterAPutBack() {
+        numberAndAdoptAMessage();
+        Input same = new Input(SERVICE, 5, 0, 0);
+
+        assertThat(apply(false, 0, batch(1, 2, same), batch(3, 1, same))).containsExactly("3 SERVICE 5", "4 SERVICE 5");
+    }
+
+    private Batch numberAndAdoptAMessage() {
+        version = Numbering.ORIGINS_VERSION;
+        Batch batch = batch(1, 1, new Input(SERVICE, 5, 0, 0));
+        apply(false, 0, batch(2, 1, login(0)), batch);
+        numbering = new Numbering(NumberingState.EMPTY);
+        assertThat(numbering.adopt(block)).isTrue();
+        return batch;
     }
 
     private static Input login(int replacedEpoch) {
@@ -259,7 +285,7 @@ class NumberingTest {
 
     private List<String> apply(boolean tick, long timeNanos, Batch... contents) {
         UnsafeBuffer entry = new UnsafeBuffer(new byte[4096]);
-        Entry.putHeader(entry, ClusterVersions.FIRST, tick, timeNanos, 0);
+        Entry.putHeader(entry, version, tick, timeNanos, 0);
         int length = Entry.HEADER_BYTES;
         for (Batch batch : contents) {
             entry.putBytes(length, batch.bytes(), 0, batch.length());

@@ -8,6 +8,7 @@ import java.util.zip.CRC32C;
 import meridian.platform.Miniature;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongLongConsumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -105,6 +106,18 @@ public final class Block {
     /** It follows the last record, so a header alone does not have it. */
     public long timelineId() {
         return buffer.getLong(offset + length() - TRAILER_BYTES, LITTLE_ENDIAN);
+    }
+
+    /** Gives what {@link BlockBuilder#addOrigin} was told, which lies between the last record and the timeline. */
+    public void forEachOrigin(LongLongConsumer originAndBatchNumber) {
+        int at = offset + HEADER_BYTES;
+        for (int left = count(); left > 0; left--) {
+            at += RECORD_HEADER_BYTES + Short.toUnsignedInt(buffer.getShort(at, LITTLE_ENDIAN));
+        }
+        for (; at < offset + length() - TRAILER_BYTES; at += 2 * Long.BYTES) {
+            originAndBatchNumber.accept(
+                    buffer.getLong(at, LITTLE_ENDIAN), buffer.getLong(at + Long.BYTES, LITTLE_ENDIAN));
+        }
     }
 
     public boolean contains(long sequence) {

@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import meridian.protocol.RecordKind;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.collections.LongArrayList;
 
 /** Builds one block at a time, in storage that it reuses. */
 public final class BlockBuilder {
@@ -12,6 +13,7 @@ public final class BlockBuilder {
 
     private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer(64 << 10);
     private final Block block = new Block();
+    private final LongArrayList origins = new LongArrayList();
     private int length = Block.HEADER_BYTES;
     private int count;
     private long timelineId = Timelines.NO_ID;
@@ -26,6 +28,7 @@ public final class BlockBuilder {
         buffer.putLong(Block.FIRST_SEQUENCE, firstSequence, LITTLE_ENDIAN);
         buffer.putLong(Block.PREVIOUS_DIGEST, previousDigest, LITTLE_ENDIAN);
         length = Block.HEADER_BYTES;
+        origins.clear();
         count = 0;
         return this;
     }
@@ -47,6 +50,13 @@ public final class BlockBuilder {
         return this;
     }
 
+    /** Names a batch from which a node's own messages in this block came. */
+    public BlockBuilder addOrigin(long origin, long batchNumber) {
+        origins.addLong(origin);
+        origins.addLong(batchNumber);
+        return this;
+    }
+
     public int count() {
         return count;
     }
@@ -56,8 +66,12 @@ public final class BlockBuilder {
         if (count == 0) {
             throw new IllegalStateException("a block has at least one record");
         }
-        buffer.putLong(length, timelineId, LITTLE_ENDIAN);
-        buffer.putInt(Block.LENGTH, length + Block.TRAILER_BYTES, LITTLE_ENDIAN);
+        int end = length;
+        for (int i = 0; i < origins.size(); i++, end += Long.BYTES) {
+            buffer.putLong(end, origins.getLong(i), LITTLE_ENDIAN);
+        }
+        buffer.putLong(end, timelineId, LITTLE_ENDIAN);
+        buffer.putInt(Block.LENGTH, end + Block.TRAILER_BYTES, LITTLE_ENDIAN);
         buffer.putLong(Block.TIME, timeNanos, LITTLE_ENDIAN);
         buffer.putLong(Block.RETAIN_FROM, retainFrom, LITTLE_ENDIAN);
         buffer.putInt(Block.COUNT, count, LITTLE_ENDIAN);
