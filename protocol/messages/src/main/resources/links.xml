@@ -78,6 +78,8 @@
     <field name="appliedIndex" id="4" type="int64"/>
     <field name="leads" id="5" type="uint8"/>
     <field name="confirmation" id="6" type="Confirmation"/>
+    <field name="mayHaveForgotten" id="7" type="uint8" description="1 from a relay that may have lost records which it had passed on"/>
+    <field name="unprovedSequence" id="8" type="int64" description="The last record that a relay found behind damage and could not prove, or 0"/>
   </sbe:message>
   <sbe:message name="StreamData" id="25" description="The body is consecutive blocks, or their headers alone">
     <field name="subscription" id="1" type="int32"/>
@@ -134,6 +136,7 @@
   </sbe:message>
   <sbe:message name="RaftAppend" id="42" description="The body is an AppendEntriesRequestProto of Ratis">
     <field name="call" id="1" type="int64"/>
+    <field name="previousStamp" id="2" type="int64" description="In a probe, the venue time of the newest input up to the previous entry, or 0"/>
   </sbe:message>
   <sbe:message name="RaftAppended" id="43" description="The body is an AppendEntriesReplyProto">
     <field name="call" id="1" type="int64"/>

@@ -14,6 +14,7 @@ import meridian.operator.cli.nodes.Preloading;
 import meridian.platform.Daemons;
 import meridian.platform.config.ConfigException;
 import meridian.platform.net.InsecureConnectionException;
+import meridian.stream.log.SegmentReader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,6 +40,7 @@ public final class Main {
 
     /** Failures whose message says all there is to say. Any other is a bug, and gets its stack trace. */
     private static final List<Class<? extends Exception>> EXPECTED = List.of(
+            SegmentReader.DamagedException.class,
             OperatorException.class,
             BackupException.class,
             ConfigException.class,

@@ -13,7 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -40,11 +40,11 @@ import org.apache.ratis.util.FileUtils;
 final class Cluster implements AutoCloseable {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-    private final Map<String, LiveNode> running = new TreeMap<>();
+    private final Map<String, LiveNode> running = new ConcurrentSkipListMap<>();
     private final LiveNode gateway;
     private final List<Trader> traders;
     private final List<Integer> heldPorts;
-    private final boolean hasLoneRelay;
+    private final UnusedRelay unusedRelay;
     private ClusterConfig config;
 
     /** Without it, every start is like one after a reboot. */
@@ -77,12 +77,13 @@ final class Cluster implements AutoCloseable {
                 .nodes(NodeRole.ORDERS, 2)
                 .set(Setting.SEGMENT_MB, 1);
         settings.forEach(layout::set);
-        hasLoneRelay = relays == 1;
+
         ClusterConfig full = layout.build();
         heldPorts = full.nodes().stream().map(NodeConfig::port).toList();
         heldPorts.forEach(FreePorts::hold);
         List<NodeConfig> first = full.nodes(NodeRole.SEQUENCER).subList(0, founders);
         String name = directory.toString(); // Ratis registers its groups by name, for the whole JVM.
+        unusedRelay = new UnusedRelay(full, name, running.values());
         config = new ClusterConfig(name, "", first, full.settings());
         for (NodeConfig founder : first) {
             start(founder.name(), true);
@@ -98,31 +99,21 @@ final class Cluster implements AutoCloseable {
     }
 
     void start(String name, boolean newCluster) throws IOException {
-        LiveNode node = LiveNode.embedded(fileWithout(unusedRelays()), name);
+        LiveNode node = LiveNode.embedded(config, name);
         running.put(name, node);
         Sequencer.start(node, newCluster, memory == null ? BootMemory.none() : BootMemory.in(memory, node));
     }
 
     /** With its reports on its disk. */
     void startAsProcess(String name) throws IOException {
-        LiveNode node = LiveNode.embedded(fileWithout(unusedRelays()), name);
+        LiveNode node = LiveNode.embedded(config, name);
         running.put(name, node);
         Sequencer.startAsProcess(node, false);
     }
 
-    /** A lone relay is a part of the venue only from when a test first starts it. */
-    private List<String> unusedRelays() {
-        List<NodeConfig> relays = config.nodes(NodeRole.RELAY);
-        return hasLoneRelay
-                ? relays.stream()
-                        .filter(relay -> Files.notExists(StreamLog.directoryIn(relay.directory())))
-                        .map(NodeConfig::name)
-                        .toList()
-                : List.of();
-    }
-
     /** The caller closes it. */
     LiveNode startRelay(String name) {
+        unusedRelay.close();
         LiveNode relay = LiveNode.embedded(config, name);
         Relay.start(relay);
         return relay;
@@ -273,7 +264,8 @@ final class Cluster implements AutoCloseable {
     }
 
     Object post(String name, String path, Map<String, String> parameters) throws Exception {
-        return running.get(name).admin().actionAt(path).perform(parameters);
+        LiveNode member = running.get(name);
+        return member.admin().actionAt(path).perform(unusedRelay.namedAsLostAt(member, path, parameters));
     }
 
     /** No fsync of its log ends within that time. 0 ends an earlier stall. */
@@ -291,8 +283,10 @@ final class Cluster implements AutoCloseable {
     }
 
     Future<Map<?, ?>> ask(String name, String path, Map<String, String> parameters) {
-        var action = running.get(name).admin().actionAt(path);
-        var answer = new FutureTask<Map<?, ?>>(() -> (Map<?, ?>) action.perform(parameters));
+        LiveNode member = running.get(name);
+        var action = member.admin().actionAt(path);
+        var answer = new FutureTask<Map<?, ?>>(
+                () -> (Map<?, ?>) action.perform(unusedRelay.namedAsLostAt(member, path, parameters)));
         Thread asker = new Thread(answer);
         asker.setDaemon(true);
         asker.start();
@@ -446,6 +440,7 @@ final class Cluster implements AutoCloseable {
 
     @Override
     public void close() {
+        unusedRelay.close();
         gateway.close();
         running.values().forEach(node -> node.isolate(true));
         running.values().forEach(LiveNode::close);

@@ -7,6 +7,7 @@ import static meridian.sequencer.RejoinTest.oldest;
 import static meridian.sequencer.RejoinTest.scribbleOn;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A majority of Raft logs with something wrong. The venue must go on if nothing is lost, and wait if anything may be. */
 @Timeout(180)
@@ -75,6 +75,7 @@ class DamagedLogTest {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             String laggard = cluster.followers().get(0);
             cluster.crash(laggard);
+            byte[] earlierMark = markBeforeTrading(cluster, laggard);
             cluster.trade(500);
             String damaged = holder == Holder.LEADER
                     ? cluster.leader()
@@ -82,7 +83,7 @@ class DamagedLogTest {
             List<String> holders = new ArrayList<>(cluster.names());
             holders.forEach(cluster::crash);
             holders.remove(damaged);
-            hideDamageIn(cluster.directory(damaged));
+            hideDamageIn(cluster.directory(damaged), earlierMark);
 
             cluster.start(damaged);
             cluster.start(laggard);
@@ -97,9 +98,6 @@ class DamagedLogTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "X4: nothing is left to tell the damage from torn writes",
-            withExceptions = AssertionError.class)
     void suchDamageOnEveryHolderIsNoticed() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             List<String> members = cluster.names();
@@ -107,7 +105,7 @@ class DamagedLogTest {
             cluster.trade(500);
             for (String holder : cluster.names()) {
                 cluster.crash(holder);
-                hideDamageIn(cluster.directory(holder));
+                hideDamageIn(cluster.directory(holder), new byte[PAGE_BYTES]);
             }
 
             cluster.startAll(members);
@@ -120,10 +118,57 @@ class DamagedLogTest {
         }
     }
 
-    private static void hideDamageIn(Path home) throws Exception {
+    private static byte[] markBeforeTrading(Cluster cluster, String member) throws IOException {
+        return Files.readAllBytes(cluster.directory(member).resolve("raft-synced"));
+    }
+
+    private static void hideDamageIn(Path home, byte[] mark) throws Exception {
         FileUtils.deleteFully(StreamLog.directoryIn(home));
-        Files.delete(home.resolve("raft-synced"));
+        Files.write(home.resolve("raft-synced"), mark);
         inflict(Damage.A_SHORTER_FILE, home);
+    }
+
+    /** As from a copy of the venue that ran elsewhere: the same terms and indices, but an entry of its own. */
+    @Test
+    void aShorterLogOfAnotherBranchIsNotContinued() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(100);
+            cluster.awaitAllApplied();
+            String member = cluster.followers().get(0);
+            long committed = cluster.gauge(member, "raft_applied");
+            cluster.crash(member);
+            FileUtils.deleteFully(StreamLog.directoryIn(cluster.directory(member)));
+            restampFrom(committed - 2, oldest(cluster.directory(member), "log_inprogress"));
+            cluster.trade(100);
+
+            cluster.start(member);
+
+            cluster.await(
+                    "a verdict",
+                    () -> cluster.whyNotReady(member).contains("not the venue's")
+                            || cluster.gauge(member, "sequence") > 0);
+            cluster.trade(100);
+            assertThat(cluster.gauge(member, "sequence")).isZero();
+        }
+    }
+
+    private static void restampFrom(long index, Path segment) throws IOException {
+        ByteArrayInputStream in = new ByteArrayInputStream(Files.readAllBytes(segment));
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        out.write(in.readNBytes(Long.BYTES));
+        while (in.available() > 0) {
+            LogEntryProto.Builder entry = LogEntryProto.parseDelimitedFrom(in).toBuilder();
+            in.skipNBytes(Integer.BYTES);
+            if (entry.getIndex() >= index && entry.hasStateMachineLogEntry()) {
+                byte[] input = entry.getStateMachineLogEntry().getLogData().toByteArray();
+                input[2] ^= 1; // The lowest bit of its time.
+                entry.getStateMachineLogEntryBuilder().setLogData(ByteString.copyFrom(input));
+            }
+            ByteArrayOutputStream delimited = new ByteArrayOutputStream();
+            entry.build().writeDelimitedTo(delimited);
+            out.write(withChecksum(delimited.toByteArray()));
+        }
+        Files.write(segment, out.toByteArray());
     }
 
     /** After a failed fsync the file reads back well until the power goes. Here a second name reaches it then. */
@@ -155,7 +200,10 @@ class DamagedLogTest {
         byte[] bytes = Files.readAllBytes(segment);
         switch (damage) {
             case BAD_BYTES_AFTER_A_POWER_CUT -> {
-                Files.deleteIfExists(home.resolve("raft-synced"));
+                // A mark that claims no entry, so that the bytes alone have to show it.
+                Files.write(
+                        home.resolve("raft-synced"),
+                        ByteBuffer.allocate(16).putLong(8, -1).array());
                 scribbleOn(segment, bytes.length - 20);
             }
             case A_PAGE_OF_ZEROS -> {

@@ -3,13 +3,18 @@ package meridian.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import meridian.platform.disk.OriginalMark;
 import meridian.platform.node.LiveNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A relay that is down has the only copy of acknowledged requests. */
 @Timeout(180)
@@ -36,6 +41,86 @@ class SilentRelayTest {
             try (LiveNode relay = cluster.startRelay("relay-1")) {
                 awaitAllToSay(
                         cluster, ".*put-back.*lacks, up to " + relay.admin().sequence() + ",.*");
+            }
+        }
+    }
+
+    enum Loss {
+        WIPED,
+        RESTORED,
+        POWER_CUT
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void copiesWaitForAnOperatorIfItMayHaveForgottenToo(Loss loss) throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            stopAllAndMakeTwoLookLikeCopies(cluster);
+            Path home = cluster.directory("relay-1");
+            switch (loss) {
+                case WIPED -> cluster.wipe("relay-1");
+                case RESTORED -> Files.delete(home.resolve("original"));
+                case POWER_CUT ->
+                    Files.writeString(
+                            home.resolve("live.path"), home.resolve("gone").toString());
+            }
+            cluster.startRelay("relay-1").close(); // A restart does not settle the doubt.
+
+            try (LiveNode relay = cluster.startRelay("relay-1")) {
+                cluster.startAll(MEMBERS);
+                awaitAllToSay(cluster, ".*an operator: sequencers .1, 2. are on copies.*");
+
+                cluster.overrideThoseThatSay("are on copies", "");
+                cluster.trade(100);
+                cluster.awaitRelay(relay);
+            }
+        }
+    }
+
+    @Test
+    void copiesGoOnByThemselvesIfItHasForgottenNothing() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            stopAllAndMakeTwoLookLikeCopies(cluster);
+
+            try (LiveNode relay = cluster.startRelay("relay-1")) {
+                cluster.startAll(MEMBERS);
+                cluster.trade(100);
+                cluster.awaitRelay(relay);
+                cluster.stopAndCheckStreams();
+            }
+        }
+    }
+
+    private static void stopAllAndMakeTwoLookLikeCopies(Cluster cluster) throws IOException {
+        try (LiveNode relay = cluster.startRelay("relay-1")) {
+            cluster.trade(100);
+            cluster.awaitRelay(relay);
+            OriginalMark mark = new OriginalMark(cluster.directory("relay-1"));
+            cluster.await("the relay to know that it is whole", () -> !mark.isCopy());
+            MEMBERS.forEach(cluster::crash);
+        }
+        OriginalMark.markAsCopy(cluster.directory("sequencer-1"));
+        OriginalMark.markAsCopy(cluster.directory("sequencer-2"));
+    }
+
+    @Test
+    void anOverrideGivesUpRecordsBehindDamageOnlyIfTheirRelayIsNamed() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            tradeWithoutTheLaggardAndStopAll(cluster);
+            cluster.wipe("sequencer-1");
+            cluster.wipe("sequencer-2");
+            Path home = cluster.directory("relay-1");
+            Files.delete(home.resolve("stream-end"));
+            RejoinTest.scribbleOn(home.resolve("stream/0000000000000000001.stream"), 30);
+
+            try (LiveNode relay = cluster.startRelay("relay-1")) {
+                assertThat(relay.admin().sequence()).isZero();
+                cluster.startAll(MEMBERS);
+                awaitAllToSay(cluster, ".*have their data.*");
+
+                assertThatThrownBy(() -> cluster.post(LAGGARD, "/admin/override", Map.of("reason", "disks lost")))
+                        .hasMessageContainingAll("stream-damaged", "--lost relay-1");
+                cluster.overrideThoseThatSay("have their data", "relay-1");
             }
         }
     }

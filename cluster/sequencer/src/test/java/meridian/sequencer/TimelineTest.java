@@ -26,7 +26,6 @@ import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When timelines begin, and what becomes of the disks of a branch that was given up. */
 @Timeout(180)
@@ -166,41 +165,58 @@ class TimelineTest {
     @Test
     void aRelaysDiskFromBeforeARestoreHoldsNobodyUpAndIsCutBack() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
-            Map<String, Path> backup = backUpInThePresentTimeline(cluster);
-            restoreWithoutALongerRelay(cluster, backup);
-            MEMBERS.forEach(cluster::crash);
+            restoreWithoutALongerRelay(cluster, backUp(cluster));
 
-            try (LiveNode relay = cluster.startRelay("relay-1")) {
-                cluster.startAll(MEMBERS);
-                cluster.awaitAllReady();
-                cluster.await("the relay", () -> relay.admin().reasonsNotReady().isEmpty());
-                assertThat(relay.admin().sequence()).isLessThan(4_000);
-                assertThat(relay.admin().status()).containsEntry("stream_abandoned", 1L);
-            }
+            expectAStartBesideTheRelayToCutItBack(cluster);
         }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "X19: nothing records that the relay's branch was given up",
-            withExceptions = AssertionError.class)
     void norDoesOneThatIsInATimelineWhichTheCopiesNeverKnew() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
-            Map<String, Path> backup = backUp(cluster);
-            MEMBERS.forEach(cluster::crash);
-            cluster.startAll(MEMBERS);
-            restoreWithoutALongerRelay(cluster, backup);
-            MEMBERS.forEach(cluster::crash);
+            restoreWithoutARelayOfALaterTimeline(cluster);
 
-            try (LiveNode relay = cluster.startRelay("relay-1")) {
-                cluster.startAll(MEMBERS);
-                cluster.await(
-                        "a verdict",
-                        () -> !cluster.leaders().isEmpty()
-                                || cluster.whyNotReady("sequencer-1").contains("an operator: a relay holds"));
-                assertThat(relay.haltReason()).isNotDone();
-                assertThat(cluster.leaders()).isNotEmpty();
-            }
+            expectAStartBesideTheRelayToCutItBack(cluster);
+        }
+    }
+
+    @Test
+    void aMemberThatWasNotToldOfThatRelayTakesItsPeersWordForIt() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            restoreWithoutARelayOfALaterTimeline(cluster);
+            String best = cluster.leader();
+            cluster.followers().forEach(cluster::crash);
+            cluster.await("it to step down", () -> cluster.gauge(best, "leader") == 0);
+            Files.deleteIfExists(cluster.directory(best).resolve("lost-relays"));
+
+            expectAStartBesideTheRelayToCutItBack(cluster);
+        }
+    }
+
+    private static void restoreWithoutARelayOfALaterTimeline(Cluster cluster) throws IOException {
+        Map<String, Path> backup = backUp(cluster);
+        MEMBERS.forEach(cluster::crash);
+        cluster.startAll(MEMBERS);
+        restoreWithoutALongerRelay(cluster, backup);
+    }
+
+    private static void expectAStartBesideTheRelayToCutItBack(Cluster cluster) throws IOException {
+        cluster.names().forEach(cluster::crash);
+        try (LiveNode relay = cluster.startRelay("relay-1")) {
+            cluster.startAll(MEMBERS);
+
+            cluster.awaitAllReady();
+            cluster.await("the relay", () -> relay.admin().reasonsNotReady().isEmpty());
+            assertThat(relay.admin().sequence()).isLessThan(4_000);
+            assertThat(relay.admin().status()).containsEntry("stream_abandoned", 1L);
+            cluster.await(
+                    "it to count again",
+                    () -> MEMBERS.stream()
+                            .allMatch(member -> cluster.directory(member)
+                                            .resolve("lost-relays")
+                                            .toFile()
+                                            .length()
+                                    == 0));
         }
     }
 
@@ -214,6 +230,9 @@ class TimelineTest {
             // It logs ticks until then, so its log is the best.
             cluster.await("it to step down", () -> cluster.gauge(best, "leader") == 0);
             cluster.crash(best);
+            for (String member : MEMBERS) {
+                Files.deleteIfExists(cluster.directory(member).resolve("lost-relays"));
+            }
             Files.delete(cluster.directory(best).resolve("timelines"));
             FileUtils.deleteFully(StreamLog.directoryIn(cluster.directory(best)));
 
@@ -288,8 +307,11 @@ class TimelineTest {
         for (String member : MEMBERS) {
             cluster.restoreDisk(member, backup.get(member));
         }
+        boolean hasARelay = Files.exists(cluster.directory("relay-1").resolve("timelines"));
         cluster.startAll(MEMBERS);
-        cluster.overrideThoseThatSay("every relay to answer", "relay-1");
+        if (hasARelay) {
+            cluster.overrideThoseThatSay("every relay to answer", "relay-1");
+        }
         cluster.awaitAllReady();
         cluster.trade(1);
         cluster.awaitAllApplied();

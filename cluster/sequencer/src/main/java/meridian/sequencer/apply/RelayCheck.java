@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -42,6 +43,7 @@ public final class RelayCheck {
     private final Network network;
     private final Applier applier;
     private final List<NodeConfig> relays;
+    private final LostRelays lost;
     private final List<Source> sources = new ArrayList<>();
     private final Set<NodeConfig> answered = new HashSet<>();
 
@@ -56,13 +58,19 @@ public final class RelayCheck {
     /**
      * @param relay the one that is furthest beyond the log, if any is, with {@code relaySequence} its last number
      * @param silent those that have not answered
+     * @param damaged those that keep records beyond the log in {@code stream-damaged}
+     * @param anyForgetful whether one may have lost records that it had passed on
+     * @param anyGivenUp whether one was passed over as one of the {@link LostRelays}
      */
     public record Finding(
             LogEnd end,
             Optional<NodeConfig> relay,
             long relaySequence,
             Set<NodeConfig> allAhead,
-            List<NodeConfig> silent) {
+            List<NodeConfig> silent,
+            List<NodeConfig> damaged,
+            boolean anyForgetful,
+            boolean anyGivenUp) {
         public StreamEnds ends() {
             return new StreamEnds(
                     end.state().sequence(), relay.map(NodeConfig::id).orElse(0), relaySequence);
@@ -79,6 +87,13 @@ public final class RelayCheck {
 
         /** Why an operator who has declared these relays lost may not end history yet. */
         public Optional<String> objectionToGoingWithout(Set<NodeConfig> lost) {
+            if (!lost.containsAll(damaged)) {
+                return Optional.of("records beyond this sequencer's log lie behind damage at " + namesOf(damaged)
+                        + ", and clients may have heard of them. `meridian replay --files` prints them from stream-damaged. To go on without them, add --lost "
+                        + namesOf(Stream.concat(silent.stream(), damaged.stream())
+                                .distinct()
+                                .toList()));
+            }
             return lost.containsAll(silent)
                     ? Optional.empty()
                     : silence()
@@ -97,6 +112,11 @@ public final class RelayCheck {
         this.network = network;
         this.applier = applier;
         relays = node.site().nodes(NodeRole.RELAY);
+        lost = new LostRelays(node);
+    }
+
+    public LostRelays lost() {
+        return lost;
     }
 
     /** Empty until every relay has answered or had its time, and again whenever the log's end moves. */
@@ -107,6 +127,7 @@ public final class RelayCheck {
 
     /** @param committed the newest timelines that this member or a peer of the same history has applied */
     public void review(RatisServer log, boolean needed, Timelines committed, long nowNanos) {
+        lost.forgetThoseThatRejoin(network, committed, nowNanos);
         Position last = needed ? log.last() : null;
         if (last == null || !last.equals(checked)) {
             startOver(last, nowNanos);
@@ -141,6 +162,8 @@ public final class RelayCheck {
             relays.forEach(relay -> sources.add(new Source(node.clock(), network, relay.peerAddress())));
         }
         boolean anyAwaited = false;
+        boolean anyGivenUp = false;
+        List<NodeConfig> damaged = new ArrayList<>();
         for (int i = 0; i < sources.size(); i++) {
             Comparison comparison = compare(sources.get(i), end, nowNanos);
             anyAwaited |= comparison == Comparison.AWAITED;
@@ -150,8 +173,15 @@ public final class RelayCheck {
             if (comparison == Comparison.AHEAD || comparison == Comparison.NOTHING_MORE) {
                 answered.add(relays.get(i));
             }
+            Source source = sources.get(i);
+            if (answered.contains(relays.get(i)) && lost.isLeftBehind(relays.get(i), source.timelines(), committed)) {
+                anyGivenUp = true;
+            } else if (source.unprovedSequence() > end.state().sequence()
+                    && !committed.hasGivenUp(new HistoryEnd(source.timelines(), source.unprovedSequence()))) {
+                damaged.add(relays.get(i));
+            }
         }
-        ahead.values().removeIf(committed::hasGivenUp);
+        ahead.entrySet().removeIf(relay -> isGivenUp(relay.getKey(), relay.getValue(), committed));
         if (finding != null || !anyAwaited || nowNanos - neededSinceNanos > PATIENCE_NANOS) {
             Optional<NodeConfig> furthest = ahead.keySet().stream().max(Comparator.comparing(ahead::get, BY_SEQUENCE));
             finding = new Finding(
@@ -159,8 +189,16 @@ public final class RelayCheck {
                     furthest,
                     furthest.map(relay -> ahead.get(relay).sequence()).orElse(0L),
                     Set.copyOf(ahead.keySet()),
-                    relays.stream().filter(relay -> !answered.contains(relay)).toList());
+                    relays.stream().filter(relay -> !answered.contains(relay)).toList(),
+                    damaged,
+                    !damaged.isEmpty() || sources.stream().anyMatch(Source::mayHaveForgotten),
+                    anyGivenUp);
         }
+    }
+
+    /** Whether the venue is known to have gone on without the relay's last records. */
+    public boolean isGivenUp(NodeConfig relay, HistoryEnd end, Timelines committed) {
+        return committed.hasGivenUp(end) || lost.isLeftBehind(relay, end.timelines(), committed);
     }
 
     private enum Comparison {

@@ -7,13 +7,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.protocol.links.Feed;
 import meridian.stream.block.HistoryEnd;
-import meridian.stream.block.Timelines;
 import meridian.stream.net.Source;
 
 /** The relay whose records are to be put back: that which has the most, if no other disk contradicts it. */
@@ -28,11 +28,15 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
      *
      * @param ahead the relays that were found to hold what the log would not give
      * @param lost the relays whose disks an operator has declared gone
-     * @param known the timelines that this member knows to be committed
+     * @param givenUp recognises a relay whose last records the venue has gone on without
      * @param sequencers where the history of each ends, by name
      */
     public static RelayChoice make(
-            Node node, Set<NodeConfig> ahead, Set<NodeConfig> lost, Timelines known, Map<String, HistoryEnd> sequencers)
+            Node node,
+            Set<NodeConfig> ahead,
+            Set<NodeConfig> lost,
+            BiPredicate<NodeConfig, HistoryEnd> givenUp,
+            Map<String, HistoryEnd> sequencers)
             throws IOException {
         Map<NodeConfig, Source> answers = ask(node);
         for (NodeConfig relay : node.site().nodes(NodeRole.RELAY)) {
@@ -45,7 +49,9 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
                                 + " does not answer, and may hold later records than any other. Start it, or if its disk is gone, name it with --lost");
             }
         }
-        answers.values().removeIf(answer -> known.hasGivenUp(answer.end()));
+        answers.entrySet()
+                .removeIf(answer ->
+                        givenUp.test(answer.getKey(), answer.getValue().end()));
         Map<String, HistoryEnd> ends = new LinkedHashMap<>(sequencers);
         answers.forEach((relay, answer) -> ends.put(relay.name(), answer.end()));
         NodeConfig chosen = answers.keySet().stream()

@@ -308,6 +308,14 @@ public final class Consensus implements Duty {
                 flags,
                 Flag.RELAY_SILENT,
                 finding.filter(found -> !found.silent().isEmpty()).isPresent());
+        set(
+                flags,
+                Flag.RELAY_FORGETFUL,
+                finding.filter(RelayCheck.Finding::anyForgetful).isPresent());
+        set(
+                flags,
+                Flag.RELAY_GIVEN_UP,
+                finding.filter(RelayCheck.Finding::anyGivenUp).isPresent());
         return new Report(
                 node.config().id(),
                 Math.max(Math.max(ratis.term(), last.term()), guard.floorTerm()),

@@ -12,6 +12,7 @@ import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import meridian.platform.config.ClusterId;
+import meridian.platform.disk.OriginalMark;
 import meridian.platform.disk.SharedDisk;
 import meridian.protocol.sbe.TimelineCause;
 import meridian.sequencer.intake.ReplicatedLog;

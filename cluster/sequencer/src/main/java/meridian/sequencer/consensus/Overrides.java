@@ -2,6 +2,7 @@ package meridian.sequencer.consensus;
 
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,7 +106,7 @@ public final class Overrides {
                     : best.objection(giveUpTo, this::nameOf)
                             .or(() -> best.isBesideALeader() ? Optional.empty() : silentRelays(own, lostRelays));
             if (objection.isEmpty()) {
-                return new DeclaredEnd(override(own, heard, best.isBesideALeader()), best.lastSequence());
+                return new DeclaredEnd(override(own, heard, best.isBesideALeader(), lostRelays), best.lastSequence());
             }
             // An earlier answer may be from before a put-back.
             boolean settled = best.isComparedWithRelays() && !own.is(Flag.RELAYS_UNCHECKED) && answers >= heard.size();
@@ -121,12 +122,18 @@ public final class Overrides {
                 .orElse(Optional.of("it has yet to ask the relays how far the stream went. Give the command again"));
     }
 
-    private Position override(Report own, List<Report> heard, boolean besideALeader) throws IOException {
+    private Position override(Report own, List<Report> heard, boolean besideALeader, Set<NodeConfig> lostRelays)
+            throws IOException {
         // The guard answers nobody meanwhile, so no vote or report can show the override's effect without its mark.
         synchronized (guard) {
             Position end = guard.override(own, heard);
             if (!besideALeader) {
                 guard.outrankLostDisks();
+                Set<NodeConfig> without = new HashSet<>(lostRelays);
+                if (heard.stream().noneMatch(peer -> own.last().isBefore(peer.last()))) {
+                    relays.findingFor(own.last()).ifPresent(finding -> without.addAll(finding.allAhead()));
+                }
+                relays.lost().add(without, peers.forks().newest().timelines());
             }
             continuity.onOverride();
             return end;
@@ -154,8 +161,12 @@ public final class Overrides {
     public synchronized long putBack(Set<NodeConfig> lostRelays) throws IOException {
         if (puttingBack == null || !raft.last().isBefore(puttingBack.position())) {
             RelayCheck.Finding finding = requireBestLogShortOfARelay();
-            RelayChoice choice =
-                    RelayChoice.make(node, finding.allAhead(), lostRelays, applier.timelines(), histories());
+            RelayChoice choice = RelayChoice.make(
+                    node,
+                    finding.allAhead(),
+                    lostRelays,
+                    (relay, end) -> relays.isGivenUp(relay, end, applier.timelines()),
+                    histories());
             Checkpoint rebuilt = PutBack.rebuild(node, finding.end(), choice, applier, removedWithABetterLog(finding));
             if (!requireBestLogShortOfARelay()
                     .end()
@@ -163,6 +174,7 @@ public final class Overrides {
                     .equals(finding.end().position())) {
                 throw new IOException("its log has changed meanwhile");
             }
+            relays.lost().add(lostRelays, rebuilt.state().timelines());
             puttingBack = rebuilt;
             applier.carryOnFrom(rebuilt);
         }

@@ -2,8 +2,6 @@ package meridian.sequencer.consensus;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import meridian.platform.Node;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.RelayCheck;
@@ -57,16 +55,18 @@ public final class Readiness {
     }
 
     public Optional<String> whyNotServing() {
-        String shortfall = relays.findingFor(raft.last()).stream()
-                .flatMap(found -> Stream.concat(found.shortfall().stream(), found.silence().stream()))
-                .map(text -> "; " + text)
-                .collect(Collectors.joining());
+        Optional<RelayCheck.Finding> finding = relays.findingFor(raft.last());
+        String shortfall =
+                finding.flatMap(RelayCheck.Finding::shortfall).map("; "::concat).orElse("");
+        String silence =
+                finding.flatMap(RelayCheck.Finding::silence).map("; "::concat).orElse("");
         // While it is in doubt whose history the best log has, the guard's advice could be to spread the wrong one.
         Optional<String> doubt = forks.doubt();
         return whatItWaitsFor()
                 .or(this::whatItHasMissed)
                 .map(reason -> doubt.map(why -> guard.isTrusted() ? why + "; " + reason : why)
-                        .orElse(reason + shortfall));
+                                .orElse(reason + shortfall)
+                        + silence);
     }
 
     /** Until it is in the timeline, stopping the next member could begin another. */

@@ -10,7 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import meridian.sequencer.numbering.Entry;
+import meridian.sequencer.numbering.Stamp;
 import meridian.sequencer.rejoin.Position;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto.LogEntryBodyCase;
@@ -96,7 +99,18 @@ final class DiskLog extends RaftLogBase {
 
     /** Looks from the newest entry back. May read the disk. */
     Optional<ByteBuffer> newestInput(Predicate<ByteBuffer> wanted) {
-        return Stream.iterate(entry(getNextIndex() - 1), Objects::nonNull, later -> entry(later.getIndex() - 1))
+        return newestInput(getNextIndex() - 1, wanted);
+    }
+
+    /** That of the newest input up to the index. It tells apart branches that share their terms. May read the disk. */
+    Stamp stampUpTo(long index) {
+        return newestInput(index, input -> input.remaining() >= Entry.HEADER_BYTES)
+                .map(input -> Stamp.of(new UnsafeBuffer(input, input.position(), input.remaining())))
+                .orElse(Stamp.NONE);
+    }
+
+    private Optional<ByteBuffer> newestInput(long upToIndex, Predicate<ByteBuffer> wanted) {
+        return Stream.iterate(entry(upToIndex), Objects::nonNull, later -> entry(later.getIndex() - 1))
                 .map(entry -> Committed.of(entry).input())
                 .filter(input -> input != null && wanted.test(input))
                 .findFirst();

@@ -41,6 +41,9 @@ final class Inbox {
     /** Completes when every append so far is on disk. Used by one lane at a time. */
     private CompletableFuture<?> written = CompletableFuture.completedFuture(null);
 
+    /** The server whose log a leader's has been seen to continue. */
+    private volatile RatisServer matched;
+
     private Link leaderLink;
     private long leaderMessages;
     private long appendedNanos;
@@ -93,14 +96,34 @@ final class Inbox {
         leaderLink = link;
         leaderMessages++;
         appendedNanos = clock.nanoTime();
-        if (member.lane().isIdle() && ratis.followsIn(request.getLeaderTerm())) {
+        if (ratis == matched && member.lane().isIdle() && ratis.followsIn(request.getLeaderTerm())) {
             append(ratis, link, frame, request);
         } else {
             inSlowLane(link, () -> append(ratis, link, frame, request));
         }
     }
 
+    /** Raft takes two logs for the same if they have a term and an index in common, as those of two copies of a venue can. */
+    private boolean isOfAnotherHistory(RatisServer ratis, PeerFrame frame, AppendEntriesRequestProto request) {
+        long index = request.getPreviousLog().getIndex();
+        if (request.getEntriesCount() == 0
+                && ratis.log().termAt(index) != request.getPreviousLog().getTerm()) {
+            return false;
+        }
+        long theirs = frame.as(new RaftAppendDecoder()).previousStamp();
+        long own = ratis.log().stampUpTo(index).timeNanos();
+        if (theirs != 0 && own != 0 && theirs != own) {
+            return true;
+        }
+        matched = ratis;
+        return false;
+    }
+
     private void append(RatisServer ratis, Link link, PeerFrame frame, AppendEntriesRequestProto request) {
+        if (ratis != matched && isOfAnotherHistory(ratis, frame, request)) {
+            guard.onForeignLog();
+            return;
+        }
         CompletableFuture<AppendEntriesReplyProto> answer = ratis.append(request);
         if (request.getEntriesCount() > 0) {
             // An answer frees the leader's window for all that it sent before, so none may overtake another.

@@ -20,7 +20,7 @@ interface LogKeeper {
      * The disk holds the log up to this entry, and nobody has been told yet. Before entries are taken back, it is called with the
      * last that stays.
      */
-    default void onSynced(Position last) {}
+    default void onSynced(Position last) throws IOException {}
 
     /** The open segment is half full. */
     default void prepareBlank() {}

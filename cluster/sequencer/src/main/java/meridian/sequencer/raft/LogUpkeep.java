@@ -15,7 +15,7 @@ record LogUpkeep(Blanks blanks, SyncedMark mark, BootMemory memory, DiskStall st
     }
 
     @Override
-    public void onSynced(Position last) {
+    public void onSynced(Position last) throws IOException {
         memory.onSynced(last.term(), last.index());
         mark.set(last.index());
     }

@@ -69,7 +69,7 @@ final class RaftFiles {
     }
 
     SyncedMark openSyncedMark() throws IOException {
-        return new SyncedMark(root.resolveSibling("raft-synced"));
+        return new SyncedMark(root.resolveSibling("raft-synced"), !segments().isEmpty());
     }
 
     void prepareForOpening() throws IOException {

@@ -3,7 +3,6 @@ package meridian.sequencer.raft;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -11,7 +10,6 @@ import java.util.function.Supplier;
 import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.protocol.links.RaftTakeOverEncoder;
-import meridian.sequencer.numbering.Entry;
 import meridian.sequencer.numbering.Stamp;
 import meridian.sequencer.peer.Lives;
 import meridian.sequencer.peer.PeerFrame;
@@ -20,7 +18,6 @@ import meridian.sequencer.rejoin.BootMemory;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
 
@@ -29,8 +26,6 @@ import org.apache.ratis.server.raftlog.RaftLog;
  * log has to start again from a peer's checkpoint. While none is open the member takes no part.
  */
 public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable {
-    /** A power cut can leave the {@link SyncedMark} this far behind. */
-    private static final long MARK_FORCED_NANOS = 250_000_000;
 
     private static final long URGE_AGAIN_NANOS = 10_000_000;
     private static final long QUORUM_REVIEW_NANOS = 50_000_000;
@@ -57,9 +52,8 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     private volatile Stamp stampAtOpening = Stamp.NONE;
     private boolean everOpened;
     private long caughtUpIndex = Long.MAX_VALUE;
-    private long markForcedNanos;
+
     private long quorumReviewedNanos;
-    private CompletableFuture<Void> markForced = CompletableFuture.completedFuture(null);
 
     /** The newest server, even while it is withheld from use. Guarded by this. */
     private RatisServer opened;
@@ -97,8 +91,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
                 guard.memory(),
                 new DiskStall(node.clock()),
                 TimeUnit.MICROSECONDS.toNanos(node.cluster().get(Setting.SPIN_US)));
-        markForcedNanos = node.clock().nanoTime();
-        quorumReviewedNanos = markForcedNanos;
+        quorumReviewedNanos = node.clock().nanoTime();
         lane = new SlowLane(node.background());
         opener = new Opener(
                 node,
@@ -176,10 +169,7 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
         if (!resumes && (!remembers || result.damaged())) {
             guard.distrust(markedLost || opened.last().equals(Position.NONE));
         }
-        stampAtOpening = opened.log()
-                .newestInput(input -> input.remaining() >= Entry.HEADER_BYTES)
-                .map(input -> Stamp.of(new UnsafeBuffer(input, input.position(), input.remaining())))
-                .orElse(Stamp.NONE);
+        stampAtOpening = opened.log().stampUpTo(opened.last().index());
         upkeep.onSynced(new Position(opened.log().termAt(opened.flushedIndex()), opened.flushedIndex()));
         server = opened;
         peers.wakeUp();
@@ -239,11 +229,6 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
             unmarkOnceCaughtUp(open);
         } else if (open != null && settledLives.get() == peers.roll().lives()) {
             sealer.review(open, ownLife(), breaks, nowNanos);
-        }
-        if (nowNanos - markForcedNanos >= MARK_FORCED_NANOS && markForced.isDone()) {
-            markForced.join();
-            markForcedNanos = nowNanos;
-            markForced = CompletableFuture.runAsync(upkeep.mark()::force, node.background());
         }
         return work;
     }
@@ -415,7 +400,9 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
     public void close() throws IOException {
         upkeep.stall().lastFor(0);
         Blanks blanks = upkeep.blanks();
-        try (blanks) {
+        SyncedMark mark = upkeep.mark();
+        try (blanks;
+                mark) {
             closeServer();
         }
     }

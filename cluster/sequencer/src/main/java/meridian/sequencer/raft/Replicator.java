@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.platform.net.Link;
 import meridian.protocol.links.BehindEncoder;
 import meridian.protocol.links.OneShortEncoder;
 import meridian.protocol.links.RaftAppendEncoder;
+import meridian.sequencer.numbering.Stamp;
 import meridian.sequencer.peer.Peer;
 import meridian.sequencer.peer.PeerFrame;
 import meridian.sequencer.peer.Peers;
@@ -84,6 +86,7 @@ final class Replicator extends LogAppenderBase {
     private long heartbeatDueNanos;
     private long reviewedNanos;
     private CompletableFuture<List<LogEntryProto>> fetch;
+    private CompletableFuture<Stamp> probedStamp;
     private byte[] frameBytes = {};
 
     Replicator(
@@ -159,7 +162,7 @@ final class Replicator extends LogAppenderBase {
 
     long idleNanos(long nowNanos) {
         boolean fed = isRunning() && link != null && link == peer.orElseThrow().link();
-        return fed ? Math.max(0, heartbeatDueNanos - nowNanos) : Long.MAX_VALUE;
+        return fed && !isReadingStamp() ? Math.max(0, heartbeatDueNanos - nowNanos) : Long.MAX_VALUE;
     }
 
     /** A leader elected in the middle of a removal would feed the leaver for ever, and twice over if it joined again. */
@@ -193,12 +196,32 @@ final class Replicator extends LogAppenderBase {
         staleUpToCall = calls;
         heartbeatDueNanos = whenNanos;
         fetch = null;
+        probedStamp = null;
         getFollower().setNextIndex(index);
+    }
+
+    /** A probe says which history the previous entry is of. This thread must not wait for the disk to find that out. */
+    private boolean awaitsStamp() {
+        if (probing && probedStamp == null) {
+            long index = nextIndex - 1;
+            Supplier<Stamp> stamp = () -> ((DiskLog) getRaftLog()).stampUpTo(index);
+            if (getRaftLog().getNextIndex() - index > LogMemory.RECENT_ENTRIES) {
+                probedStamp = CompletableFuture.supplyAsync(stamp, node.background());
+                probedStamp.whenComplete((read, failure) -> peers.wakeUp());
+            } else {
+                probedStamp = CompletableFuture.completedFuture(stamp.get());
+            }
+        }
+        return isReadingStamp();
+    }
+
+    private boolean isReadingStamp() {
+        return probing && probedStamp != null && !probedStamp.isDone();
     }
 
     /** An empty append, which is also the probe. */
     private int queueHeartbeat(long nowNanos) {
-        if (nowNanos - heartbeatDueNanos < 0) {
+        if (nowNanos - heartbeatDueNanos < 0 || awaitsStamp()) {
             return 0;
         }
         heartbeatDueNanos = nowNanos - Math.floorMod(nowNanos, heartbeatNanos) + heartbeatNanos; // All in one cycle.
@@ -294,7 +317,9 @@ final class Replicator extends LogAppenderBase {
         if (frameBytes.length < PeerFrame.lengthOf(append, bodyBytes)) {
             frameBytes = new byte[PeerFrame.lengthOf(append, 2 * bodyBytes)];
         }
-        Protos.fill(PeerFrame.in(frameBytes, append).numbered(call), request).queueOn(link, bodyBytes);
+        PeerFrame frame = PeerFrame.in(frameBytes, append).numbered(call);
+        append.previousStamp(probing ? probedStamp.join().timeNanos() : 0);
+        Protos.fill(frame, request).queueOn(link, bodyBytes);
     }
 
     private TermIndex previous() {

@@ -19,19 +19,19 @@ import org.agrona.BitUtil;
  */
 final class SegmentFile implements AutoCloseable {
     /** A multiple of any usual disk's sector. */
-    private static final int BLOCK_BYTES = 4096;
+    static final int BLOCK_BYTES = 4096;
 
     /** The most that one write keeps the disk busy with. */
     private static final int BUFFER_BYTES = 256 << 10;
 
-    private static final ByteBuffer ZEROS = alignedBuffer();
+    private static final ByteBuffer ZEROS = alignedBuffer(BUFFER_BYTES);
 
     private final Path openedAt;
     private final FileChannel file;
     private final boolean blank;
 
     /** From the start of the block in which the next write begins. */
-    private final ByteBuffer buffer = alignedBuffer();
+    private final ByteBuffer buffer = alignedBuffer(BUFFER_BYTES);
 
     private long bufferStart;
     private long zeroedTo;
@@ -81,7 +81,7 @@ final class SegmentFile implements AutoCloseable {
         return segment;
     }
 
-    private static FileChannel openUncached(Path path) throws IOException {
+    static FileChannel openUncached(Path path) throws IOException {
         try {
             if (BLOCK_BYTES % Files.getFileStore(path.getParent()).getBlockSize() == 0) {
                 return FileChannel.open(path, CREATE, WRITE, direct());
@@ -99,10 +99,10 @@ final class SegmentFile implements AutoCloseable {
                 .get(null);
     }
 
-    private static ByteBuffer alignedBuffer() {
-        return ByteBuffer.allocateDirect(BUFFER_BYTES + BLOCK_BYTES)
+    static ByteBuffer alignedBuffer(int bytes) {
+        return ByteBuffer.allocateDirect(bytes + BLOCK_BYTES)
                 .alignedSlice(BLOCK_BYTES)
-                .slice(0, BUFFER_BYTES);
+                .slice(0, bytes);
     }
 
     Path openedAt() {

@@ -1,66 +1,63 @@
 package meridian.sequencer.raft;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.MappedByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import meridian.platform.disk.SharedDisk;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * How far the Raft log has been fsynced, in a file of its own. It is set after each fsync and before the acknowledgement,
- * by a store to mapped memory, so it outlives the process and costs an order nothing. A power cut may leave it behind
- * the log but never ahead: a log that ends short of it has lost entries that it may have acknowledged.
+ * How far the Raft log has been fsynced, in a file of its own. It is made durable after each fsync of the log and before the
+ * acknowledgement, since nothing else tells a write that was torn from one that was acknowledged and then damaged. A log that ends
+ * short of it has lost entries. Every method blocks on the disk.
  */
-final class SyncedMark {
+final class SyncedMark implements AutoCloseable {
     private static final int CHECK_BITS = 16;
 
-    private final MappedByteBuffer mapping;
+    /** Follows the mark, so that one which claims no entry is not all zeros. */
+    private static final long WRITTEN = -1;
 
-    /** One word, so that neither a kill nor a writeback sees half of it: a count of entries, and a check on that. */
-    private final UnsafeBuffer word;
+    private final FileChannel file;
+    private final ByteBuffer block =
+            SegmentFile.alignedBuffer(SegmentFile.BLOCK_BYTES).order(ByteOrder.nativeOrder());
+    private long index;
 
-    /** Blocks on the disk. A new file claims no entry. */
-    SyncedMark(Path path) throws IOException {
-        try (FileChannel file = FileChannel.open(path, CREATE, READ, WRITE)) {
-            if (file.size() < Long.BYTES) {
-                file.write(ByteBuffer.allocate(Long.BYTES), 0); // So that a full disk fails here, and not at a store.
-                file.force(true);
-                SharedDisk.forceDirectory(path.getParent());
-            }
-            mapping = file.map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES);
+    /** @param besideALog whether there are segments, which are only ever written after a mark */
+    SyncedMark(Path path, boolean besideALog) throws IOException {
+        block.put(0, Arrays.copyOf(Files.exists(path) ? Files.readAllBytes(path) : new byte[0], 2 * Long.BYTES));
+        long stored = block.getLong(0);
+        boolean erased = besideALog && stored == 0 && block.getLong(Long.BYTES) != WRITTEN;
+        long claimed = (stored >>> CHECK_BITS) - 1;
+        index = stored == encode(claimed) && !erased ? claimed : Long.MAX_VALUE;
+        file = SegmentFile.openUncached(path);
+        SharedDisk.forceDirectory(path.getParent());
+    }
+
+    /** If the mark itself is damaged or gone, nothing shows that the log is whole, and it claims every index. */
+    synchronized long index() {
+        return index;
+    }
+
+    synchronized void set(long syncedIndex) throws IOException {
+        block.clear().putLong(0, encode(syncedIndex)).putLong(Long.BYTES, WRITTEN);
+        while (block.hasRemaining()) {
+            file.write(block, block.position());
         }
-        word = new UnsafeBuffer(mapping);
+        file.force(false);
+        index = syncedIndex;
     }
 
-    /** If the mark itself is damaged, nothing shows that the log is whole, and it claims every index. */
-    long index() {
-        long stored = word.getLongVolatile(0);
-        long index = (stored >>> CHECK_BITS) - 1;
-        return stored == encode(index) ? index : Long.MAX_VALUE;
-    }
-
-    /** Blocks on the disk only if the log has been cut back, when the old mark would raise a false alarm. */
-    void set(long index) {
-        boolean lower = index < index();
-        word.putLongRelease(0, encode(index));
-        if (lower) {
-            force();
-        }
-    }
-
-    /** Blocks on the disk. */
-    void force() {
-        mapping.force();
-    }
-
+    /** A count of entries, and a check on that. */
     private static long encode(long index) {
         long entries = index + 1;
         return entries << CHECK_BITS | entries * 0x9E37_79B9_7F4A_7C15L >>> Long.SIZE - CHECK_BITS;
+    }
+
+    @Override
+    public void close() throws IOException {
+        file.close();
     }
 }

@@ -21,6 +21,9 @@ import meridian.stream.block.HistoryEnd;
 public final class RejoinGuard {
     private static final String THE_RELAYS = "the relays to say how far the stream went";
 
+    private static final String FOREIGN_LOG =
+            "an operator: its log has entries that the leader of their term never wrote, so it is not the venue's. Start it with an empty directory";
+
     private final BootMemory memory;
     private boolean mayResume = true;
     private boolean founding;
@@ -28,8 +31,9 @@ public final class RejoinGuard {
     private boolean surveyed;
     private boolean trusted;
     private boolean overridden;
+    private boolean foreign;
     private long floorTerm;
-    private long recoveryTerm;
+    private Position recovery = Position.NONE;
     private List<Integer> outdated = List.of();
     private Position floor = Position.NONE;
     private String waitingFor = "the first answers of its peers";
@@ -75,6 +79,13 @@ public final class RejoinGuard {
         floor = Position.NONE;
     }
 
+    /** The leader has another entry than this member under the same term and index. The member takes no part from now on. */
+    public synchronized void onForeignLog() {
+        distrust(true);
+        foreign = true;
+        waitingFor = FOREIGN_LOG;
+    }
+
     /** Beside any log with entries, its own or a peer's, an empty disk is a lost one, whatever the operator said. */
     public synchronized void onLogSeen(Position last) {
         founding &= last.equals(Position.NONE);
@@ -96,14 +107,14 @@ public final class RejoinGuard {
      * @param outdatedPeers those whose disks end in records that its history has given up. They count as empty ones that have answered
      */
     public synchronized void onHistories(HistoryEnd newest, List<Integer> outdatedPeers) {
-        recoveryTerm = Position.beyond(newest).term();
+        recovery = Position.beyond(newest);
         outdated = outdatedPeers;
     }
 
     /** @param peers the newest report of each peer that has answered since the last {@link #distrust} */
     public synchronized void consider(Report own, Collection<Report> peers) {
         onLogSeen(own.last());
-        if (trusted) {
+        if (trusted || foreign) {
             return;
         }
         peers.forEach(peer -> onLogSeen(peer.last()));
@@ -144,7 +155,7 @@ public final class RejoinGuard {
 
     /** The next leader's term is to be later than any on a disk that history goes on without, in case that disk turns up. */
     public synchronized void outrankLostDisks() {
-        floorTerm = Math.max(floorTerm, recoveryTerm);
+        floorTerm = Math.max(floorTerm, recovery.term());
     }
 
     private boolean isConclusive(Membership membership, Report own, List<Report> reports) {
@@ -155,8 +166,7 @@ public final class RejoinGuard {
         boolean leaderHeard = leader.isPresent();
         // Until its survey ends its log does not grow, so whatever a leader has sent it is in that leader's report.
         if (leaderHeard && !surveyed && leader.get().last().isBefore(own.last())) {
-            waitingFor =
-                    "an operator: its log has entries that the leader of their term never wrote, so it is not the venue's. Start it with an empty directory";
+            waitingFor = FOREIGN_LOG;
             return false;
         }
         if (leaderHeard && membership.meetsEveryMajority(ids(reports, report -> report.is(Flag.SURVEYED)))) {
@@ -201,11 +211,40 @@ public final class RejoinGuard {
                     "every relay to answer, since any one may hold records that the sequencers' disks have lost. See the runbook for a lost quorum";
             return false;
         }
-        return true;
+        return leaderHeard || copiesHideNothing(membership, reports, intact);
+    }
+
+    /**
+     * What most members have acknowledged may be missing from their copies, and then only relays that have forgotten nothing can show
+     * that. It is the operator's own decision if every directory was restored, or if a put-back has made the best log.
+     */
+    private boolean copiesHideNothing(Membership membership, List<Report> reports, List<Integer> intact) {
+        Position best = mostAdvanced(reports).last();
+        List<Integer> copies = ids(reports, report -> report.is(Flag.COPIED));
+        List<Integer> originals =
+                intact.stream().filter(id -> !copies.contains(id)).toList();
+        if (originals.isEmpty()
+                || membership.meetsEveryMajority(originals)
+                || best.index() >= recovery.index()
+                || ids(reports, report -> report.last().equals(best) && report.is(Flag.RELAY_FORGETFUL))
+                        .isEmpty()) {
+            return true;
+        }
+        waitingFor = "an operator: sequencers " + copies.stream().sorted().toList()
+                + " are on copies of their directories, which may be old, and the relays cannot show that nothing is missing. See the runbook for a lost quorum";
+        return false;
     }
 
     /** Old disks, and damage that passes for a torn tail, show only in that a relay has seen more. */
     private boolean relaysHoldNothingMore(List<Report> reports) {
+        // Not every member was told which relays the venue went without. A log that lacks nothing speaks for better
+        // ones.
+        if (reports.stream()
+                .anyMatch(report -> report.is(Flag.RELAY_GIVEN_UP)
+                        && report.hasHeardEveryRelay()
+                        && !report.is(Flag.RELAY_AHEAD))) {
+            return true;
+        }
         Position best = mostAdvanced(reports).last();
         List<Integer> behind = ids(reports, report -> report.last().equals(best) && report.is(Flag.RELAY_AHEAD));
         if (!behind.isEmpty()) {
@@ -239,6 +278,8 @@ public final class RejoinGuard {
     public synchronized Position override(Report own, Collection<Report> peers) {
         if (trusted) {
             throw new IllegalStateException("this sequencer is not waiting for anything");
+        } else if (foreign) {
+            throw new IllegalStateException("this sequencer is waiting for " + FOREIGN_LOG);
         }
         List<Report> reports = new ArrayList<>(peers);
         reports.add(own);

@@ -102,7 +102,11 @@ public record Report(
         /** Its directory is a copy, which may be old, and it has applied no live leader's input on it. */
         COPIED,
         /** A relay has not answered it, and so may hold records that its log would not give. */
-        RELAY_SILENT
+        RELAY_SILENT,
+        /** A relay may have lost records that it had passed on, so its answer does not show where the stream ended. */
+        RELAY_FORGETFUL,
+        /** It has passed over what a relay holds, because an operator has told it to go on without that relay. */
+        RELAY_GIVEN_UP
     }
 
     public boolean is(Flag flag) {

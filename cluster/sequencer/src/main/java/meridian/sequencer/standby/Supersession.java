@@ -13,6 +13,7 @@ import meridian.platform.disk.SharedDisk;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.Checkpoint;
 import meridian.sequencer.apply.LogEnd;
+import meridian.sequencer.apply.LostRelays;
 import meridian.sequencer.raft.RaftMember;
 import meridian.sequencer.raft.RatisServer;
 import meridian.stream.block.Block;
@@ -35,6 +36,7 @@ public final class Supersession {
             "timelines",
             "seal",
             "overridden",
+            LostRelays.FILE,
             ClusterId.FOUNDER_FILE,
             FollowedNumbers.FILE);
 

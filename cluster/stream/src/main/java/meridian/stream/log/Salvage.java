@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import meridian.platform.Node;
 import meridian.platform.disk.SharedDisk;
 import meridian.stream.block.Block;
+import meridian.stream.block.Timelines;
 
 /**
  * Saves the sound blocks that lie behind damage in a relay's newest segment, since they may be the only copy of confirmed records.
@@ -21,7 +22,8 @@ import meridian.stream.block.Block;
  * <p>A trader's payload can look like a block. So a run of blocks stays in the stream only if it has the digest that was noted at the
  * last write. Any other is kept aside for an operator. Every method blocks on the disk.
  */
-final class Salvage {
+public final class Salvage {
+    private static final String ASIDE = "stream-damaged";
     private static final int PAGE_BYTES = 4096;
 
     private final Node node;
@@ -31,7 +33,28 @@ final class Salvage {
     Salvage(Node node) {
         this.node = node;
         note = node.config().directory().resolve("stream-end");
-        aside = node.config().directory().resolve("stream-damaged");
+        aside = node.config().directory().resolve(ASIDE);
+    }
+
+    /** The last record that is kept aside in a relay's directory and lies within its timelines, or 0. */
+    public static long lastUnprovedIn(Path home) throws IOException {
+        Path aside = home.resolve(ASIDE);
+        if (!Files.isDirectory(aside)) {
+            return 0;
+        }
+        Timelines timelines = TimelinesFile.read(home);
+        long last = 0;
+        Block block = new Block();
+        try (SegmentReader reader = new SegmentReader(aside)) {
+            for (long first : Segment.list(aside)) {
+                for (long next = Math.max(first, last + 1);
+                        reader.read(next, block) == SegmentReader.Result.FOUND && timelines.admits(block);
+                        next = last + 1) {
+                    last = block.lastSequence();
+                }
+            }
+        }
+        return last;
     }
 
     /** The note is never forced, since an earlier digest proves a run as well. */

@@ -26,6 +26,16 @@ public final class SegmentReader implements AutoCloseable {
         DAMAGED
     }
 
+    /** Records in the middle of the files cannot be read. */
+    public static final class DamagedException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        DamagedException(Path directory, long sequence, long nextSegment) {
+            super(directory + " is damaged at " + sequence
+                    + (nextSegment == Long.MAX_VALUE ? "" : ", and can be read again from " + nextSegment));
+        }
+    }
+
     private final Path directory;
     private ByteBuffer window = ByteBuffer.allocate(0);
     private Path path;
@@ -52,7 +62,7 @@ public final class SegmentReader implements AutoCloseable {
             while (next <= toSequence) {
                 Result result = reader.read(next, block);
                 if (result == Result.DAMAGED) {
-                    throw new IllegalStateException(directory + " is damaged at " + next);
+                    throw new DamagedException(directory, next, reader.segmentAfter(next));
                 } else if (result == Result.ABSENT) {
                     requireRetained(directory, next);
                     break;

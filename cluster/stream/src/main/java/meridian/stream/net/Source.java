@@ -53,6 +53,8 @@ public final class Source extends Connection {
     private long appliedIndex;
     private int[] voters = {};
     private boolean leads;
+    private boolean mayHaveForgotten;
+    private long unprovedSequence;
     private Confirmation confirmation = Confirmation.NONE;
     private Timelines timelines = Timelines.NONE;
     private boolean abreast;
@@ -154,6 +156,16 @@ public final class Source extends Connection {
         return leads;
     }
 
+    /** See {@link Standing#mayHaveForgotten}. As last heard. */
+    public boolean mayHaveForgotten() {
+        return mayHaveForgotten;
+    }
+
+    /** See {@link Standing#unprovedSequence}. As last heard. */
+    public long unprovedSequence() {
+        return unprovedSequence;
+    }
+
     public Confirmation confirmation() {
         return known ? confirmation : Confirmation.NONE;
     }
@@ -221,6 +233,8 @@ public final class Source extends Connection {
         retainFrom = said.retainFrom();
         appliedIndex = said.appliedIndex();
         leads = said.leads() != 0;
+        mayHaveForgotten = said.mayHaveForgotten() != 0;
+        unprovedSequence = said.unprovedSequence();
         confirmation = switch (said.confirmation()) {
             case EARLIER, CURRENT -> said.confirmation();
             default -> Confirmation.NONE;

@@ -25,5 +25,15 @@ public interface Standing {
         return Confirmation.NONE;
     }
 
+    /** Whether a relay may have passed on records beyond the end of its stream. */
+    default boolean mayHaveForgotten() {
+        return false;
+    }
+
+    /** The last record that a relay has found behind damage and could not prove, or 0. */
+    default long unprovedSequence() {
+        return 0;
+    }
+
     record Fixed(List<Integer> voters, long appliedIndex, boolean leads, Timelines timelines) implements Standing {}
 }

@@ -113,7 +113,9 @@ final class Subscriber {
                     .retainFrom(log.retainFrom())
                     .appliedIndex(standing.appliedIndex())
                     .leads((short) (standing.leads() ? 1 : 0))
-                    .confirmation(standing.confirmation());
+                    .confirmation(standing.confirmation())
+                    .mayHaveForgotten((short) (standing.mayHaveForgotten() ? 1 : 0))
+                    .unprovedSequence(standing.unprovedSequence());
             int length = status.limit();
             for (int voter : standing.voters()) {
                 statusFrame.putInt(length, voter, ByteOrder.LITTLE_ENDIAN);

@@ -88,6 +88,12 @@ final class LiveFile {
         }
     }
 
+    /** Whether a relay has ended in this directory without writing out its memory, and that is gone. */
+    static boolean wasLostIn(Path relayDirectory) {
+        return Files.exists(relayDirectory.resolve(POINTER))
+                && leftBehindIn(relayDirectory).isEmpty();
+    }
+
     /** An empty file to take this one's place. */
     LiveFile successor(Path relayDirectory) throws IOException {
         LiveFileLock.deleteWith(path);
@@ -148,7 +154,7 @@ final class LiveFile {
                 // Another class loader of this process may hold the lock, and a look would release it.
                 if (!file.getFileName().toString().startsWith(OWN_PREFIX)
                         && LiveFileLock.deadOwnerOf(file)
-                                .filter(owner -> !isPublished(file, Path.of(owner)))
+                                .filter(owner -> owner.isMounted() && !isPublished(file, owner.directory()))
                                 .isPresent()) {
                     LiveFileLock.deleteWith(file);
                 }

@@ -26,7 +26,25 @@ final class LiveFileLock {
     /** By live file. This process must not open these again, since closing any channel to a file gives up its lock. */
     private static final Map<Path, FileChannel> HELD = new HashMap<>();
 
+    /** @param device that of the relay's file system; empty if the file does not say */
+    record Owner(Path directory, String device) {
+        /** A directory whose volume is away looks just like one that has been deleted. */
+        boolean isMounted() {
+            try {
+                return device.isEmpty() || device.equals(deviceOf(directory));
+            } catch (IOException unreadable) {
+                return false;
+            }
+        }
+    }
+
     private LiveFileLock() {}
+
+    private static String deviceOf(Path path) throws IOException {
+        return Files.notExists(path) && path.getParent() != null
+                ? deviceOf(path.getParent())
+                : Files.getAttribute(path, "unix:dev").toString();
+    }
 
     /** Returns a new name for a live file, which is this process's until it is deleted. */
     static synchronized Path claimName(Path directory, String prefix, Path relayDirectory) throws IOException {
@@ -35,8 +53,8 @@ final class LiveFileLock {
             FileChannel lock = FileChannel.open(of(live), WRITE);
             HELD.put(live, lock);
             lock.lock();
-            lock.write(
-                    ByteBuffer.wrap(relayDirectory.toAbsolutePath().toString().getBytes(UTF_8)));
+            lock.write(ByteBuffer.wrap(
+                    (relayDirectory.toAbsolutePath() + "\0" + deviceOf(relayDirectory)).getBytes(UTF_8)));
             return live;
         } catch (IOException e) {
             deleteWith(live);
@@ -44,16 +62,18 @@ final class LiveFileLock {
         }
     }
 
-    /** The directory of the relay that made the file, if that relay is known to have died. */
-    static synchronized Optional<String> deadOwnerOf(Path live) {
+    /** The relay that made the file, if that relay is known to have died. */
+    static synchronized Optional<Owner> deadOwnerOf(Path live) {
         if (HELD.containsKey(live)) {
             return Optional.empty();
         }
         try (FileChannel lock = FileChannel.open(of(live), READ, WRITE, NOFOLLOW_LINKS)) {
             // An empty one is about to be locked.
-            return lock.size() == 0 || lock.tryLock() == null
-                    ? Optional.empty()
-                    : Optional.of(new String(Channels.newInputStream(lock).readAllBytes(), UTF_8));
+            if (lock.size() == 0 || lock.tryLock() == null) {
+                return Optional.empty();
+            }
+            String[] fields = new String(Channels.newInputStream(lock).readAllBytes(), UTF_8).split("\0", 2);
+            return Optional.of(new Owner(Path.of(fields[0]), fields.length > 1 ? fields[1] : ""));
         } catch (IOException | OverlappingFileLockException goneOrNotOurs) {
             return Optional.empty();
         }

@@ -27,9 +27,11 @@ public final class Relay implements Duty {
 
     public Relay(Node node, Network network) {
         try {
+            Recollection recollection = new Recollection(node);
             shared = new SharedMemory(node);
             log = StreamLog.open(node, shared.ring());
-            upstream = new Upstream(node, network, log);
+            recollection.onStreamOpened();
+            upstream = new Upstream(node, network, log, recollection);
             server = new StreamServer(node, network, log, upstream, shared);
             shared.publish();
         } catch (IOException e) {

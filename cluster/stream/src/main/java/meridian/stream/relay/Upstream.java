@@ -41,6 +41,7 @@ final class Upstream implements Standing, AutoCloseable {
     private final Node node;
     private final StreamLog log;
     private final RelayTimelines table;
+    private final Recollection recollection;
     private final long startedNanos;
     private final boolean isRoot;
     private final Quorum sequencers;
@@ -51,6 +52,7 @@ final class Upstream implements Standing, AutoCloseable {
     private Feeder relays;
     private long allRelaysUntilNanos;
     private long nextSequence;
+    private long firstHead = Long.MAX_VALUE;
     private long progressNanos;
     private long levelNanos;
     private long plannedNanos;
@@ -66,10 +68,11 @@ final class Upstream implements Standing, AutoCloseable {
     private volatile long head;
     private volatile String noMajority;
 
-    Upstream(Node node, Network network, StreamLog log) {
+    Upstream(Node node, Network network, StreamLog log, Recollection recollection) {
         RelayTree place = RelayTree.placeOf(node.config(), node.site().nodes(NodeRole.RELAY));
         this.node = node;
         this.log = log;
+        this.recollection = recollection;
         this.table = new RelayTimelines(node, log);
         this.isRoot = place.isRoot();
         this.sequencers = new Quorum(node, network);
@@ -214,7 +217,18 @@ final class Upstream implements Standing, AutoCloseable {
             sequencers.close();
         }
         head = Math.max(relays.head(nowNanos), sequencers.head(nowNanos));
+        if (confirmation == Confirmation.CURRENT && log.lastSequence() >= headWhenConfirmed()) {
+            recollection.onCaughtUp();
+        }
         reviewMajority(nowNanos);
+    }
+
+    /** A busy relay may never be level with the head itself. */
+    private long headWhenConfirmed() {
+        if (firstHead == Long.MAX_VALUE && head > 0) {
+            firstHead = head;
+        }
+        return firstHead;
     }
 
     /** A standby's roots are children of the other site's relays, so they add nothing to the sequencers' work. */
@@ -279,6 +293,16 @@ final class Upstream implements Standing, AutoCloseable {
     @Override
     public Confirmation confirmation() {
         return confirmation;
+    }
+
+    @Override
+    public boolean mayHaveForgotten() {
+        return recollection.isInDoubt();
+    }
+
+    @Override
+    public long unprovedSequence() {
+        return recollection.unprovedSequence();
     }
 
     @Override

@@ -121,6 +121,22 @@ class RelayRestartTest {
         assertThat(left).doesNotExist();
     }
 
+    @Test
+    void butNotWhileItsVolumeIsUnmounted() throws IOException {
+        Path home = directory.resolve("dead");
+        LiveFile killed = published(home);
+        String owner = Files.readString(LiveFileLock.of(killed.path()));
+        Path left = leaveAsIfKilled(killed, home);
+        Files.writeString(LiveFileLock.of(left), owner.replace("\0", "\0another device than "));
+        Files.delete(home.resolve("live.path"));
+        Files.delete(home);
+
+        published(directory).withdraw(directory);
+
+        assertThat(left).exists();
+        LiveFileLock.deleteWith(left);
+    }
+
     private static LiveFile published(Path home) throws IOException {
         LiveFile live = LiveFile.create(home, BlockRing.bytesFor(0));
         live.publish(home);

@@ -1,4 +1,4 @@
-package meridian.sequencer.consensus;
+package meridian.platform.disk;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -7,17 +7,16 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import meridian.platform.disk.SharedDisk;
 
 /**
- * Tells a sequencer's directory from a copy of it, such as a backup. A file notes the change time of an empty directory beside it. No
+ * Tells a node's directory from a copy of it, such as a backup. A file notes the change time of an empty directory beside it. No
  * copy can keep that time, a directory takes no hard links, and moving its parent leaves it alone. A snapshot of a whole disk keeps it.
  */
 public final class OriginalMark {
     private final Path directory;
     private final Path note;
 
-    OriginalMark(Path parent) {
+    public OriginalMark(Path parent) {
         directory = parent.resolve("original");
         note = parent.resolve("original.time");
     }
@@ -27,7 +26,11 @@ public final class OriginalMark {
         SharedDisk.replace(new OriginalMark(parent).note, new byte[0]);
     }
 
-    boolean isCopy() {
+    public boolean exists() {
+        return Files.exists(note);
+    }
+
+    public boolean isCopy() {
         try {
             return Files.exists(note)
                     && !(Files.exists(directory) && Arrays.equals(Files.readAllBytes(note), changeTime()));
@@ -37,7 +40,7 @@ public final class OriginalMark {
     }
 
     /** The time is new with each life, so that the files of an earlier one do not match if they are copied back over these. */
-    void renew() throws IOException {
+    public void renew() throws IOException {
         Files.deleteIfExists(directory);
         Files.createDirectory(directory);
         SharedDisk.replace(note, changeTime());
