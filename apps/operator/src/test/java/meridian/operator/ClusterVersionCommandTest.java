@@ -86,6 +86,7 @@ class ClusterVersionCommandTest {
             cluster.process(SPARE).stop();
             Await.until("the activation", TIMEOUT, () -> askForTheNextVersion(cluster));
             Shell.succeed(directory, "cluster-version --activate " + NEXT);
+            assertThatAnOldSequencerHoldsBackTheFinalisation(cluster, directory, next);
             Shell.succeed(directory, "cluster-version --finalise " + NEXT);
             awaitVersion(directory, NEXT + " is active, and final");
             assertThatTheOldReleaseStartsNowhere(cluster, next);
@@ -103,6 +104,14 @@ class ClusterVersionCommandTest {
         }
     }
 
+    private static void assertThatAnOldSequencerHoldsBackTheFinalisation(
+            LocalCluster cluster, Path directory, Distribution next) {
+        restartASequencer(cluster, Distribution.current());
+        assertThat(Shell.on(directory, "cluster-version --finalise " + NEXT).output())
+                .contains("not known to have cluster version " + NEXT + ": sequencer-1.");
+        restartASequencer(cluster, next);
+    }
+
     private static void assertThatTheOldReleaseStartsNowhere(LocalCluster cluster, Distribution next) {
         for (NodeConfig node : cluster.running()) {
             Await.until(
@@ -112,8 +121,12 @@ class ClusterVersionCommandTest {
             assertThatThrownBy(() -> DataFormat.check(node.directory()))
                     .hasMessageContaining("cluster version " + NEXT + ", which is final");
         }
+        restartASequencer(cluster, next); // It reads entries of both versions.
+    }
+
+    private static void restartASequencer(LocalCluster cluster, Distribution release) {
         cluster.process("sequencer-1").stop();
-        cluster.start("sequencer-1", next); // It reads entries of both versions.
+        cluster.start("sequencer-1", release);
         Await.until(
                 "the sequencers",
                 TIMEOUT,

@@ -71,7 +71,7 @@ public final class ClusterVersionCommand extends OperatorCommand {
         if (change.rollBack) {
             return rollBack(furthestReplica(nodes));
         }
-        return change.activate != null ? activate(change.activate, nodes) : finalise(change.finalise);
+        return change.activate != null ? activate(change.activate, nodes) : finalise(change.finalise, nodes);
     }
 
     private int show(List<NodeStatus> nodes) {
@@ -152,7 +152,16 @@ public final class ClusterVersionCommand extends OperatorCommand {
                                 + " lacks; run 'meridian rollback' first"));
     }
 
-    private int finalise(int version) {
+    /** An old release may have been started since the activation, as it has to be if the new one cannot carry a rollback. */
+    private int finalise(int version, List<NodeStatus> nodes) {
+        List<String> wouldHalt = nodes.stream()
+                .filter(node ->
+                        node.answered() && !node.node().isReplica() && node.number("cluster_version_max") < version)
+                .map(NodeStatus::name)
+                .toList();
+        if (!wouldHalt.isEmpty()) {
+            throw lacks(version, String.join(", ", wouldHalt));
+        }
         return request(
                 "Cluster version " + version + " is final",
                 operator -> operator.finaliseVersion(version),
