@@ -103,18 +103,13 @@ public final class Forks {
                         + " have answered that they hold no more, it may be an old one");
     }
 
+    /** A greeting no longer counts once this member has taken another way, although a dead peer never sends another. */
     private List<Integer> atOddsWithEachOther() {
-        List<Peer> standing = peers.stream()
-                .filter(peer -> !isLosingPromotion(peer.history()))
-                .toList();
+        HistoryEnd own = roll.history();
+        List<Peer> standing =
+                peers.stream().filter(peer -> !own.forksFrom(peer.history())).toList();
         return ids(peer -> standing.contains(peer)
                 && standing.stream().anyMatch(other -> other.history().forksFrom(peer.history())));
-    }
-
-    /** It has no record of its own, and this member has taken another way since that peer greeted it. */
-    private boolean isLosingPromotion(HistoryEnd theirs) {
-        return theirs.timelines().beginsAfter(theirs.sequence())
-                && roll.history().forksFrom(theirs);
     }
 
     private List<Integer> awaited() {
