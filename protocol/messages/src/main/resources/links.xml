@@ -51,6 +51,7 @@
     <field name="reign" id="1" type="int64" description="0 unless it leads"/>
     <field name="term" id="2" type="int64"/>
     <field name="committedBatch" id="3" type="int64" description="The batches of this link up to this one are on a majority of disks"/>
+    <field name="busy" id="4" type="uint8" description="1 while batches of this link wait for a commit, or the leader has stopped reading"/>
   </sbe:message>
 
   <!-- To a server of the stream, which is a sequencer or a relay. -->
@@ -178,6 +179,7 @@
     <field name="relayId" id="12" type="int32" description="The relay that is furthest beyond its log"/>
     <field name="relaySequence" id="13" type="int64" description="That relay's last record, or 0"/>
     <field name="votersHeard" id="14" type="int32" description="How many voters it has been in touch with for some seconds, itself included"/>
+    <field name="slowRate" id="15" type="int64" description="The records a second that it sequenced when its link was last slow"/>
   </sbe:message>
   <sbe:message name="CheckpointWanted" id="51">
     <field name="call" id="1" type="int64"/>

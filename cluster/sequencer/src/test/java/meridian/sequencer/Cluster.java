@@ -164,6 +164,10 @@ final class Cluster implements AutoCloseable {
         await("all to be sealed", () -> names().stream().allMatch(name -> gauge(name, "sealed") == 1));
     }
 
+    void finalise(int version) {
+        running.values().forEach(member -> member.onVersionFinal(version));
+    }
+
     /** What members are started with. */
     ClusterConfig file() {
         return config;

@@ -317,7 +317,7 @@ class TimelineTest {
         cluster.awaitAllApplied();
     }
 
-    private static List<TimelineCause> stopAndListCauses(Cluster cluster) {
+    static List<TimelineCause> stopAndListCauses(Cluster cluster) {
         cluster.stopAndCheckStreams();
         List<TimelineCause> causes = new ArrayList<>();
         SegmentReader.replay(

@@ -15,6 +15,7 @@ import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
 import meridian.protocol.links.ReportWantedDecoder;
 import meridian.sequencer.apply.Applier;
+import meridian.sequencer.apply.Checkpoint;
 import meridian.sequencer.apply.Fingerprints;
 import meridian.sequencer.apply.RelayCheck;
 import meridian.sequencer.intake.InputRights;
@@ -101,7 +102,7 @@ public final class Consensus implements Duty {
         survey = new Survey(peers, clock);
         audit = new Audit(node.config().id(), fingerprints);
         watch = new LeaderWatch(raft, node.cluster().get(Setting.ELECTION_TIMEOUT_MS) * 1_000_000, surveyedNanos);
-        links = new LinkWatch(node.config().id(), survey::reportsSince, surveyedNanos);
+        links = new LinkWatch(node.config().id(), survey::reportsSince, applier::sequence, surveyedNanos);
         cut = new PartialCut(node.config().id());
         diskVoters = new DiskVoters(node.config().id());
         time = new Timekeeper(node);
@@ -201,8 +202,9 @@ public final class Consensus implements Duty {
             observeTimeline(ratis);
             Report own = report(ratis, Fingerprints.NO_INDEX, peers.roll().lives());
             if (ratis.leads() && ratis.term() == own.term() && !continuity.hasDecided(own.term())) {
-                boolean promoted = applier.timelines().beginsAfter(applier.sequence());
-                continuity.decide(own, survey::reportsSince, leadership.inTouch(), promoted, nowNanos);
+
+                continuity.decide(
+                        own, survey::reportsSince, leadership.inTouch(), awaitsPromotedTimeline(ratis), nowNanos);
             }
             peers.forks().review(own.membership().voters());
             // A disk of another history would be counted as one that has its data, and its log might become the floor.
@@ -226,6 +228,13 @@ public final class Consensus implements Duty {
             surveyedIndex = own.last().index();
         }
         survey.ask(auditedIndex, nowNanos);
+    }
+
+    /** The log has to say, since the stream of a new leader may be anywhere behind it. */
+    private boolean awaitsPromotedTimeline(RatisServer ratis) {
+        Checkpoint base = applier.checkpoints().newest();
+        return base.state().timelines().beginsAfter(base.state().sequence())
+                && !ratis.hasInputAfter(base.position().index());
     }
 
     private void reviewSites(Report own, long nowNanos) {
@@ -328,7 +337,8 @@ public final class Consensus implements Duty {
                 fingerprints.at(fingerprintIndex),
                 lives,
                 finding.map(RelayCheck.Finding::ends).orElse(StreamEnds.UNKNOWN),
-                cut.votersHeard());
+                cut.votersHeard(),
+                links.slowRate());
     }
 
     private static void set(Set<Flag> flags, Flag flag, boolean on) {

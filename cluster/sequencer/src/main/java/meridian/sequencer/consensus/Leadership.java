@@ -28,12 +28,6 @@ public final class Leadership implements ReplicatedLog {
 
     private static final long STEP_ASIDE_PAUSE_NANOS = 2_000_000_000L;
 
-    /** Complaints from before it could serve, which after a restart is well after its election, are about the outage. */
-    private static final long SETTLING_NANOS = 500_000_000;
-
-    /** From one survey to the next. A leader that is so short of processor time has kept its submitters waiting too. */
-    private static final long HELD_UP_NANOS = 200_000_000;
-
     private static final Comparator<Report> FITNESS =
             Comparator.comparing((Report peer) -> peer.is(Flag.WELL_LINKED)).thenComparing(Report::last);
 
@@ -47,15 +41,13 @@ public final class Leadership implements ReplicatedLog {
     private final VenueClock venueClock;
     private final Continuity continuity;
     private final MemberChanges members;
+    private final Complaints complaints = new Complaints();
     private final AtomicBoolean handingOver = new AtomicBoolean();
 
     private long appendedIndex = REFUSED;
     private long flushedIndex;
     private int slowDiskScore;
     private long steppedAsideNanos;
-    private long reviewedTerm;
-    private long reviewedNanos;
-    private long steadySinceNanos;
 
     Leadership(
             Node node,
@@ -192,13 +184,7 @@ public final class Leadership implements ReplicatedLog {
     }
 
     private Optional<String> whyOutOfReach(List<Report> betterReached, long nowNanos) {
-        long term = leadingTerm();
-        if (term != reviewedTerm || nowNanos - reviewedNanos > HELD_UP_NANOS) {
-            reviewedTerm = term;
-            steadySinceNanos = nowNanos;
-        }
-        reviewedNanos = nowNanos;
-        boolean outOfReach = nowNanos - steadySinceNanos > SETTLING_NANOS && !betterReached.isEmpty();
+        boolean outOfReach = complaints.areBelieved(leadingTerm(), !betterReached.isEmpty(), nowNanos);
         return outOfReach ? Optional.of("most submitters of a role cannot reach it") : Optional.empty();
     }
 

@@ -2,7 +2,9 @@ package meridian.sequencer.consensus;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Report;
@@ -32,7 +34,10 @@ final class LinkWatch {
     /** Slow spells that are closer together than this are taken to have the same cause. */
     private static final long SAME_CAUSE_NANOS = 10_000_000_000L;
 
+    private static final long RATE_NANOS = 1_000_000_000;
+
     private final int self;
+    private final LongSupplier sequence;
     private final LongFunction<List<Report>> askedSince;
 
     private int score;
@@ -42,14 +47,20 @@ final class LinkWatch {
     private volatile long unsteadyNanos;
     private volatile boolean handedOver;
     private boolean predecessorWasSlow;
+    private long predecessorsRate;
+    private long countedFromSequence;
+    private long countedFromNanos;
+    private volatile long slowRate;
 
     /** @param askedSince each peer's newest answer to a question put at or after a time */
-    LinkWatch(int self, LongFunction<List<Report>> askedSince, long nowNanos) {
+    LinkWatch(int self, LongFunction<List<Report>> askedSince, LongSupplier sequence, long nowNanos) {
+        this.sequence = sequence;
         this.self = self;
         this.askedSince = askedSince;
         slowNanos = nowNanos - SAME_CAUSE_NANOS;
         unsteadyNanos = nowNanos;
         Arrays.fill(reviewedNanos, nowNanos);
+        countFrom(nowNanos);
     }
 
     /** Once for each survey. */
@@ -63,17 +74,39 @@ final class LinkWatch {
         reviewedNanos[oldestReview] = nowNanos;
         oldestReview = (oldestReview + 1) % PROMPT_SURVEYS;
         score = leads ? Math.max(0, Math.min(SLOW_SCORE, score + (prompt ? -1 : 1))) : 0;
-        if (score == SLOW_SCORE) {
+        if (score == 0) {
+            countFrom(nowNanos);
+        } else if (score == SLOW_SCORE) {
             if (nowNanos - slowNanos >= SAME_CAUSE_NANOS) {
                 handedOver = false;
-                predecessorWasSlow =
-                        askedSince.apply(nowNanos - TRIAL_NANOS).stream().anyMatch(peer -> peer.is(Flag.LED_SLOWLY));
+                OptionalLong rate = askedSince.apply(nowNanos - TRIAL_NANOS).stream()
+                        .filter(peer -> peer.is(Flag.LED_SLOWLY))
+                        .mapToLong(Report::slowRate)
+                        .max();
+                predecessorWasSlow = rate.isPresent();
+                predecessorsRate = rate.orElse(0);
             }
             slowNanos = nowNanos;
+            compareWithPredecessor(nowNanos);
         }
     }
 
-    /** If the last leader has just had the same trouble, the load is too much for any of them, and this one stays. */
+    /** Under a load that fills every link, each leader gets about as much through. */
+    private void compareWithPredecessor(long nowNanos) {
+        long nanos = Math.max(1, nowNanos - countedFromNanos);
+        slowRate = (sequence.getAsLong() - countedFromSequence) * RATE_NANOS / nanos;
+        if (nanos >= RATE_NANOS) {
+            predecessorWasSlow &= 2 * slowRate >= predecessorsRate;
+            countFrom(nowNanos);
+        }
+    }
+
+    private void countFrom(long nowNanos) {
+        countedFromSequence = sequence.getAsLong();
+        countedFromNanos = nowNanos;
+    }
+
+    /** If the last leader has just had the same trouble and did little better, the load is too much for any of them, and this one stays. */
     boolean blamesOwnLink() {
         return score == SLOW_SCORE && !predecessorWasSlow;
     }
@@ -81,6 +114,10 @@ final class LinkWatch {
     /** For a handover because of the link. A leader that was merely cut off has shown nothing about the load. */
     void onHandover() {
         handedOver = true;
+    }
+
+    long slowRate() {
+        return slowRate;
     }
 
     boolean ledSlowly(long nowNanos) {

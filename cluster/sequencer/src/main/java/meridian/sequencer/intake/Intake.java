@@ -254,7 +254,11 @@ public final class Intake implements LinkHandler {
     private void sendStatus(Submitter submitter, long nowNanos) {
         // One that has stopped reading will be told again.
         if (submitter.link().queuedBytes() == 0) {
-            messages.begin(status).reign(reign).term(term).committedBatch(submitter.report(nowNanos));
+            messages.begin(status)
+                    .reign(reign)
+                    .term(term)
+                    .committedBatch(submitter.report(nowNanos))
+                    .busy((short) (submitter.awaitsCommit() || nextBytes > FULL_BYTES ? 1 : 0));
             messages.sendAndFlush(submitter.link());
         }
     }

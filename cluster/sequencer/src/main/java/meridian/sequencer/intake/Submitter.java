@@ -113,6 +113,10 @@ final class Submitter {
         return true;
     }
 
+    boolean awaitsCommit() {
+        return taken != committed;
+    }
+
     void onEntryLogged() {
         logged.addLong(taken);
         loggedBytes.addLong(takenBytes);

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import meridian.platform.Daemons;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.rejoin.Membership;
@@ -169,6 +170,12 @@ public final class RatisServer implements AutoCloseable {
     public Committed asIfCommitted(long index) {
         LogEntryProto entry = log.entry(index);
         return entry == null ? null : Committed.of(entry);
+    }
+
+    public boolean hasInputAfter(long index) {
+        return LongStream.rangeClosed(index + 1, last().index())
+                .mapToObj(log::get)
+                .anyMatch(entry -> entry == null || !entry.hasConfigurationEntry());
     }
 
     public Membership membership() {

@@ -21,6 +21,7 @@ import meridian.sequencer.peer.PeerFrame;
  * @param fingerprint its fingerprint at the index that the question named, or {@link #NO_FINGERPRINT}
  * @param lives nothing that an earlier life than these has sent can change its term or log any more
  * @param votersHeard how many it has been in touch with for some seconds, itself included; 0 from release 0.4.0
+ * @param slowRate the records a second that it sequenced when its link was last slow; 0 from release 0.4.0
  */
 public record Report(
         int id,
@@ -34,7 +35,8 @@ public record Report(
         long fingerprint,
         Lives lives,
         StreamEnds ends,
-        int votersHeard) {
+        int votersHeard,
+        long slowRate) {
     public static final long NO_FINGERPRINT = 0;
 
     /** One that gives no numbers of records. */
@@ -61,6 +63,7 @@ public record Report(
                 fingerprint,
                 lives,
                 StreamEnds.UNKNOWN,
+                0,
                 0);
     }
 
@@ -158,7 +161,8 @@ public record Report(
                         .logSequence(ends.logSequence())
                         .relayId(ends.relayId())
                         .relaySequence(ends.relaySequence())
-                        .votersHeard(votersHeard),
+                        .votersHeard(votersHeard)
+                        .slowRate(slowRate),
                 lives.encode(body).array());
     }
 
@@ -185,7 +189,8 @@ public record Report(
                 report.fingerprint(),
                 Lives.decode(body),
                 new StreamEnds(report.logSequence(), report.relayId(), report.relaySequence()),
-                report.votersHeard()));
+                report.votersHeard(),
+                report.slowRate()));
     }
 
     private static Set<Flag> decodeFlags(long bits) {

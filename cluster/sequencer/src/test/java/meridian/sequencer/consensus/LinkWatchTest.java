@@ -11,7 +11,10 @@ import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
+import meridian.sequencer.rejoin.StreamEnds;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Member 1 of three, which surveys the others every 25 ms. */
 class LinkWatchTest {
@@ -22,12 +25,15 @@ class LinkWatchTest {
     private static final long SLOWLY = 400;
 
     private final Map<Integer, Peer> peers = new HashMap<>(Map.of(2, new Peer(), 3, new Peer()));
-    private final LinkWatch watch = new LinkWatch(1, this::askedSince, 0);
+    private final LinkWatch watch =
+            new LinkWatch(1, this::askedSince, () -> this.nowMillis, 0); // A thousand records a second.
+
     private long nowMillis;
     private boolean leads = true;
 
     private static final class Peer {
         final Set<Flag> flags = EnumSet.noneOf(Flag.class);
+        long slowRate;
         long openQuestionMillis;
         long answeredQuestionMillis;
     }
@@ -87,6 +93,15 @@ class LinkWatchTest {
         assertThat(blamesWithin(1_000, SLOWLY, SLOWLY)).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1500, false", "3000, true"})
+    void butNotIfItGetsFarLessThrough(long predecessorsRate, boolean blames) {
+        peers.get(2).flags.add(Flag.LED_SLOWLY);
+        peers.get(2).slowRate = predecessorsRate;
+
+        assertThat(blamesWithin(2_000, SLOWLY, SLOWLY)).isEqualTo(blames);
+    }
+
     @Test
     void aFollowerIsWellLinkedOnlyIfItCouldDoWithoutTheLeader() {
         leads = false;
@@ -137,7 +152,20 @@ class LinkWatchTest {
     private List<Report> askedSince(long nanos) {
         return peers.keySet().stream()
                 .filter(id -> peers.get(id).answeredQuestionMillis * MILLI >= nanos)
-                .map(id -> new Report(id, 1, Position.NONE, THREE, peers.get(id).flags, 0, 0, 0, 0, null))
+                .map(id -> new Report(
+                        id,
+                        1,
+                        Position.NONE,
+                        THREE,
+                        peers.get(id).flags,
+                        0,
+                        0,
+                        0,
+                        0,
+                        null,
+                        StreamEnds.UNKNOWN,
+                        0,
+                        peers.get(id).slowRate))
                 .toList();
     }
 }

@@ -75,7 +75,7 @@ class BestLogTest {
     private static Report report(int id, Position last, StreamEnds ends, Flag... flags) {
         Membership members = Membership.of(List.of(1, 2, 3));
         return Report.decode(
-                        new Report(id, last.term(), last, members, Set.of(flags), 0, 0, 0, 0, Lives.UNKNOWN, ends, 0)
+                        new Report(id, last.term(), last, members, Set.of(flags), 0, 0, 0, 0, Lives.UNKNOWN, ends, 0, 0)
                                 .encode())
                 .orElseThrow();
     }

@@ -26,7 +26,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * first that the old one is gone.
  */
 public final class SequencerClient implements Ingress {
-    /** A link that says nothing, or a leader that commits nothing, for this long is dialled afresh. */
+    /** A link that says nothing, or whose batches do not reach the leader, for this long is dialled afresh. */
     private static final long PATIENCE_NANOS = 1_000_000_000;
 
     /** The same for a {@link #patient} client. Its window lasts about as long. */
@@ -65,6 +65,7 @@ public final class SequencerClient implements Ingress {
     private long complainedNanos;
     private long sentNanos;
     private boolean stalled;
+    private boolean leaderIsBusy;
 
     public SequencerClient(Node node, Network network) {
         this(node, network, newSubmitter(node), false);
@@ -167,11 +168,14 @@ public final class SequencerClient implements Ingress {
         }
         if (!outbox.awaitsCommit()) {
             progressNanos = nowNanos;
-        } else if (nowNanos - progressNanos > patienceNanos) {
-            stalled = true;
+        }
+        boolean overdue = nowNanos - progressNanos > patienceNanos;
+        stalled |= overdue;
+        // Commits are reported to the link that brought the batches, so each new link would have to wait as long again.
+        if (overdue && !leaderIsBusy) {
             leader.hangUp(nowNanos);
             return 1;
-        } else if (patient && nowNanos - sentNanos < IngressFrames.STATUS_PERIOD_NANOS) {
+        } else if (patient && outbox.awaitsCommit() && nowNanos - sentNanos < IngressFrames.STATUS_PERIOD_NANOS) {
             return 0; // Small batches would soon use up the window.
         }
         int batches = outbox.send(leader.link);
@@ -232,7 +236,7 @@ public final class SequencerClient implements Ingress {
         }
     }
 
-    private void onStatus(Connection from, long reign, long term, long committedBatch) {
+    private void onStatus(Connection from, long reign, long term, long committedBatch, boolean busy) {
         if (from == leader && outbox.onCommitted(committedBatch)) {
             progressNanos = from.heardNanos;
             stalled = false;
@@ -247,6 +251,7 @@ public final class SequencerClient implements Ingress {
         }
         if (from == leader) {
             leaderHeardNanos = from.heardNanos;
+            leaderIsBusy = busy;
             node.onLeaderHeard(from.sequencer, term);
         }
     }
@@ -315,7 +320,7 @@ public final class SequencerClient implements Ingress {
             if (template == IntakeStatusDecoder.TEMPLATE_ID) {
                 sayPresent(from);
                 messages.as(status);
-                onStatus(this, status.reign(), status.term(), status.committedBatch());
+                onStatus(this, status.reign(), status.term(), status.committedBatch(), status.busy() != 0);
             } else if (template == LinkMessages.MALFORMED) {
                 hangUp(heardNanos);
             }

@@ -58,14 +58,7 @@ class StrandedTest {
             return toFollower;
         });
         Clock clock = stub(Clock.class, (proxy, method, arguments) -> nowNanos);
-        SequencerClient client = new SequencerClient(
-                stub(Node.class, (proxy, method, arguments) -> switch (method.getName()) {
-                    case "cluster" -> cluster;
-                    case "config" -> cluster.node("relay-1").orElseThrow();
-                    case "clock" -> clock;
-                    default -> 1;
-                }),
-                network);
+        SequencerClient client = new SequencerClient(relayOf(cluster, clock), network);
         UnsafeBuffer status = new UnsafeBuffer(new byte[64]);
         int length = new LinkMessages()
                 .begin(new IntakeStatusEncoder(), status, 0)
@@ -76,6 +69,15 @@ class StrandedTest {
             fromFollower.get().onFrame(toFollower, status, 0, length);
         }
         return NANOSECONDS.toMillis(nowNanos);
+    }
+
+    static Node relayOf(ClusterConfig cluster, Clock clock) {
+        return stub(Node.class, (proxy, method, arguments) -> switch (method.getName()) {
+            case "cluster" -> cluster;
+            case "config" -> cluster.node("relay-1").orElseThrow();
+            case "clock" -> clock;
+            default -> 1;
+        });
     }
 
     private Link link(boolean handshaking) {
