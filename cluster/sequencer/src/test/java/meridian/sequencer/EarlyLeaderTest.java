@@ -64,6 +64,23 @@ class EarlyLeaderTest {
         }
     }
 
+    @Test
+    void oneThatHasToOutrankLostDisksIsElectedAlthoughNoPeerStands() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(100);
+            String leader = stallAllButOne(cluster);
+            cluster.crash(leader);
+            cluster.crash(cluster.names().get(0));
+            cluster.start(leader);
+            cluster.await("it to ask", () -> cluster.whyNotReady(leader).matches(".*waiting for sequencers .\\d].*"));
+
+            cluster.post(leader, "/admin/override", Map.of("reason", "the third is dead"));
+            goOnOnceItHasDecided(cluster, leader, "leads in term");
+
+            assertThat(cluster.gauge(leader, "term")).isGreaterThan(100_000);
+        }
+    }
+
     /** Returns the one that can still be elected. Its log is the best, since it has led for longer than the others' could grow. */
     private static String stallAllButOne(Cluster cluster) {
         while (true) {

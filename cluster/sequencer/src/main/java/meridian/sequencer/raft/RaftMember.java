@@ -219,8 +219,8 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
             long term = open.term();
             if (open.leads() && lane.isIdle() && replication.isCutOff(open.membership())) {
                 lane.add(() -> open.stepDown(term), () -> {});
-            } else if (open.leads() && lane.isIdle() && term < guard.floorTerm()) {
-                // A lone voter has no peer whose refusal would tell it the term.
+            } else if ((open.leads() || guard.isTrusted()) && lane.isIdle() && term < guard.floorTerm()) {
+                // It may be alone in knowing that term, and then no refusal would bring it there.
                 lane.add(() -> open.leapTo(guard.floorTerm()), () -> {});
             }
         }
