@@ -6,6 +6,7 @@
  *   1. A record that a relay has passed on stays in the venue's history, unless an operator names every relay that had it.
  *   2. No log outside the venue's history has a term as late as the leader's, unless its timelines shut it out. So Raft replaces it.
  *   3. Two members with the venue's log start by themselves when every relay answers, whatever the others hold of earlier timelines.
+ *      So they do whatever a relay holds that an operator has gone without, and that has not rejoined.
  *
  * Each of these removes one rule, and Spin then finds a violation:
  *   -DSILENT_AT_START     a start passes over a relay that does not answer (1)
@@ -16,6 +17,8 @@
  *   -DNO_LEAP=START       so does a start on copies (2)
  *   -DGIVEN_UP_COUNTS     a relay's records hold up a start although they were given up (3)
  *   -DOUTDATED_IS_SILENT  so does a sequencer that is shut out for such records (3)
+ *   -DLOST_IS_FORGOTTEN   so does a relay that an operator has gone without (3)
+ *   -DLOST_FOR_EVER       such a relay is passed over even after it has rejoined (1)
  */
 #ifndef RECORDS
 #define RECORDS 4
@@ -44,6 +47,8 @@ byte disk[N];
 byte stream[RELAYS];
 byte passedOn[RELAYS];                  /* the last of the venue's records that each relay has had */
 bool leads;
+byte without[RELAYS];                   /* the timeline that began without it, until it rejoins or no disk says so */
+#define LEFT_BEHIND(end, i) (without[i] != 0 && HOLDS(end, without[i]))
 
 /* Chosen within one step, and cleared at its end. */
 byte i, how, best, from, silent, named, next;
@@ -91,9 +96,12 @@ inline goOn() {
         ok = ok && HOLDS(from, timeline[disk[i]])
     }
     for (i : 0 .. RELAYS - 1) {
-        sound = sound && HOLDS(venue, timeline[stream[i]]);
+        sound = sound && (HOLDS(venue, timeline[stream[i]]) || LEFT_BEHIND(venue, i));
         if
         :: IN(named, i)
+#ifndef LOST_IS_FORGOTTEN
+        :: !IN(silent, i) && LEFT_BEHIND(from, i)
+#endif
 #ifdef SILENT_AT_START
         :: IN(silent, i) && how == START
 #endif
@@ -119,16 +127,26 @@ inline goOn() {
         :: else
         fi;
         commit(1);
+        for (i : 0 .. RELAYS - 1) { without[i] = (IN(named, i) -> made : without[i]) }
         leads = true
     :: else
     fi
 }
 
+inline rejoin() {
+#ifndef LOST_FOR_EVER
+    without[i] = 0;
+#endif
+    stream[i] = venue;
+    passedOn[i] = venue
+}
+
 active proctype cluster() {
     do
+    :: atomic { select(i : 0 .. RELAYS - 1); without[i] = 0; endStep() }
     :: atomic { made < RECORDS && leads -> trade(); endStep() }
     :: atomic { made < RECORDS && !leads -> goOn(); endStep() }
-    :: atomic { leads -> select(i : 0 .. RELAYS - 1); stream[i] = venue; passedOn[i] = venue; endStep() }
+    :: atomic { leads -> select(i : 0 .. RELAYS - 1); rejoin(); endStep() }
     :: atomic { select(i : 0 .. N - 1); select(from : 0 .. made); disk[i] = from; leads = false; endStep() }
 #ifdef NO_SALVAGE
     :: atomic { select(i : 0 .. RELAYS - 1); stream[i] = timeline[stream[i]]; endStep() }
