@@ -47,7 +47,7 @@ class ClusterVersionCommandTest {
     @Test
     void theVersionIsActivatedRolledBackAndFinalisedAroundAnOldReplica() throws IOException {
         Path directory = home.resolve("venue");
-        Distribution next = nextRelease();
+        Distribution next = nextRelease(home);
         ClusterLayout layout = Layout.COMPACT.withTwoFrontEnds(directory).count("matching", 4);
         Launch launch = Launch.supervised().withFlags("-XX:TieredStopAtLevel=1");
         // A witness proposes the Genesis, so the venue begins on this release's version.
@@ -166,7 +166,7 @@ class ClusterVersionCommandTest {
         assertThat(Shell.succeed(directory, "order buy 0.01 BTC-USD")).containsIgnoringCase("filled");
     }
 
-    private Distribution nextRelease() throws IOException {
+    static Distribution nextRelease(Path home) throws IOException {
         String source = Files.readString(
                 Path.of("../../protocol/messages/src/main/java/meridian/protocol/version/KnownVersions.java"));
         String added = ", new ClusterVersion(" + NEXT + ", " + Core.newestRules() + "));";

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import meridian.platform.Node;
+import meridian.platform.disk.DataFormat;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.Checkpoint;
 import meridian.sequencer.apply.RelayChoice;
@@ -30,6 +32,8 @@ public final class Standby {
 
     /** A command that is interrupted must not stop the venue for good. */
     private static final long HOLD_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    private static final long MARKING_NANOS = TimeUnit.SECONDS.toNanos(20);
 
     private final Node node;
     private final RaftMember raft;
@@ -65,6 +69,20 @@ public final class Standby {
                 node.cluster().hasStandby() && !numbers.isEmpty() && underWay().isEmpty();
         node.admin().fact("promoted_after", this::promotedAfter);
         node.admin().action("hold-for-promotion", parameters -> hold());
+        node.admin().action("finalise-version", parameters -> finalise(Integer.parseInt(parameters.get("version"))));
+    }
+
+    /** Blocks until no older release can start here. It comes before the record that says so, which a promotion could lose. */
+    private Map<String, Integer> finalise(int version) throws IOException {
+        node.onVersionFinal(version);
+        long startNanos = node.clock().nanoTime();
+        while (DataFormat.finalVersion(node.config().directory()) < version) {
+            if (node.finalVersion() < version || node.clock().nanoTime() - startNanos > MARKING_NANOS) {
+                throw new IOException("it cannot mark its directory with cluster version " + version);
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+        }
+        return Map.of("version", version);
     }
 
     /** The last record that outlived the newest promotion, or 0 if there has been none. */

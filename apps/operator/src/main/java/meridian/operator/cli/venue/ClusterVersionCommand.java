@@ -15,6 +15,7 @@ import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.operator.upgrade.WindDown;
 import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.version.ClusterVersions;
 import meridian.protocol.version.KnownVersions;
@@ -52,7 +53,7 @@ public final class ClusterVersionCommand extends OperatorCommand {
     @Override
     public Integer call() {
         Cluster cluster = venue().cluster();
-        if (change != null && change.rollBack) {
+        if (change != null && change.activate == null) {
             // A replica that is behind would not know of an activation that has just been confirmed.
             long now = venue().presentSequence();
             Await.until(
@@ -69,7 +70,7 @@ public final class ClusterVersionCommand extends OperatorCommand {
             return show(nodes);
         }
         if (change.rollBack) {
-            return rollBack(furthestReplica(nodes));
+            return rollBack(nodes);
         }
         return change.activate != null ? activate(change.activate, nodes) : finalise(change.finalise, nodes);
     }
@@ -80,7 +81,12 @@ public final class ClusterVersionCommand extends OperatorCommand {
         long finalised = replica.number("cluster_version_final");
         out().printf(
                         "Cluster version %d is active, and %s.%n",
-                        active, active == finalised ? "final" : "can be rolled back to " + finalised);
+                        active,
+                        active == finalised
+                                ? "final"
+                                : filesAreFinal(active, nodes)
+                                        ? halfFinal(active)
+                                        : "can be rolled back to " + finalised);
         nodes.stream()
                 .collect(Collectors.groupingBy(
                         node -> node.answered() ? "Know up to " + node.number("cluster_version_max") : "No answer",
@@ -119,10 +125,23 @@ public final class ClusterVersionCommand extends OperatorCommand {
                 + ". Start them on the new release first");
     }
 
-    private int rollBack(NodeStatus replica) {
+    /** A finalisation begins with the standby site's files, and may have been interrupted or lost after that. */
+    private static boolean filesAreFinal(long version, List<NodeStatus> nodes) {
+        return nodes.stream().anyMatch(node -> node.answered() && node.number("format_version") >= version);
+    }
+
+    private static String halfFinal(long version) {
+        return "final in the nodes' files. Finish with --finalise " + version;
+    }
+
+    private int rollBack(List<NodeStatus> nodes) {
+        NodeStatus replica = furthestReplica(nodes);
+        long active = replica.number("cluster_version");
         int finalised = (int) replica.number("cluster_version_final");
-        if (replica.number("cluster_version") == finalised) {
+        if (active == finalised) {
             throw new OperatorException("cluster version " + finalised + " is final, so there is nothing to roll back");
+        } else if (filesAreFinal(active, nodes)) {
+            throw new OperatorException("cluster version " + active + " is " + halfFinal(active));
         }
         boolean rulesFit = replica.number("rules_in_use") <= KnownVersions.ALL.newestRules(finalised);
         return finalised == ClusterVersions.FIRST && rulesFit ? windDownTo(finalised) : setVersion(finalised);
@@ -162,10 +181,35 @@ public final class ClusterVersionCommand extends OperatorCommand {
         if (!wouldHalt.isEmpty()) {
             throw lacks(version, String.join(", ", wouldHalt));
         }
+        NodeStatus replica = furthestReplica(nodes);
+        if (venue().cluster().config().hasStandby()
+                && replica.number("cluster_version") == version
+                && replica.number("cluster_version_final") < version) {
+            finaliseAtTheStandby(version, nodes);
+        }
         return request(
                 "Cluster version " + version + " is final",
                 operator -> operator.finaliseVersion(version),
                 Map.of(RejectReason.VersionOutOfReach, "version " + version + " is not the active one"));
+    }
+
+    /** A promoted site that had not heard of it could go back to the old release, which the other site's nodes would then halt. */
+    private void finaliseAtTheStandby(int version, List<NodeStatus> nodes) {
+        Cluster cluster = venue().cluster();
+        NodeConfig leader = cluster.awaitLeader(Duration.ofSeconds(10)).node();
+        List<NodeStatus> standby = nodes.stream()
+                .filter(node ->
+                        node.node().has(NodeRole.SEQUENCER) && !node.node().sharesASiteWith(leader))
+                .toList();
+        if (2 * standby.stream().filter(NodeStatus::answered).count() <= standby.size()) {
+            throw new OperatorException(
+                    "most sequencers of the standby site must answer, or a promotion could undo this. Start them first");
+        }
+        venue().request(operator -> operator.setVersion(version)); // Changes nothing, but needs the same role.
+        standby.stream()
+                .filter(NodeStatus::answered)
+                .forEach(sequencer -> cluster.action(
+                        sequencer.node(), "finalise-version", Map.of("version", Integer.toString(version))));
     }
 
     private static NodeStatus furthestReplica(List<NodeStatus> nodes) {
