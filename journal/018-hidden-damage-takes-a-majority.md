@@ -37,4 +37,4 @@ Only something made durable between the fsync and the acknowledgement tells them
 | After a power cut, wait for an operator if any member has lost data | Closes the fourth row only. One dead disk after a power cut is the case that three sequencers are bought for |
 | Ask the relays how far the stream went | They fsync later than the mark does, so it helps only if they kept their power, and then the venue's start would depend on them. Such a relay already halts when the sequencers contradict it |
 
-We state the limit instead. With five sequencers it takes three disks.
+We stated the limit instead, and took the second fsync later, in [765](765-what-shows-that-records-are-gone.md).

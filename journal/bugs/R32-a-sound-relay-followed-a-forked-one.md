@@ -29,3 +29,4 @@ On real processes, a relay that was paused through a restore of the sequencers m
 Nodes that are all cut off from the sequencers cannot know that their records were given up, and may still pass them to each other.
 No rule can end that: they see the same as in an ordinary outage, in which those records are committed and owed to clients. But the records can now be given up only by an operator who names each such relay
 ([RC4](RC4-override-passed-over-a-stopped-relay.md)), and who therefore knows which machines to stop.
+[branches.pml](../../docs/models/branches.pml) has both choices: with `-DCUT_OFF_TOO` such a relay serves what was given up, and with `-DFALLS_SILENT` it withholds what was not.

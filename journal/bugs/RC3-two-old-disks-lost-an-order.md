@@ -19,7 +19,7 @@ A start with no leader waits until a member with the best log has heard every re
 ## Test
 
 `SilentRelayTest`, and `recovery.pml` with `-DSILENT_AT_START`. On real processes the venue waited for `put-back`.
-The tests' `Cluster` listed a relay that most tests never start. It now leaves that relay out of the members' file until it has run.
+The tests' `Cluster` listed a relay that most tests never start. It now runs that relay empty while members wait for it, and names it as lost in an override.
 
 ## Cost
 

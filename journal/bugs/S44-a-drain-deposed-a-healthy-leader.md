@@ -34,4 +34,11 @@ A submitter dials the leader afresh when that has committed nothing for a second
 A submitter now keeps quiet while a handshake is under way, for 5 s at most, since a machine that has taken the connection is within reach. A leader that has itself been held up for 200 ms ignores complaints for the next 500 ms.
 In two more runs nobody handed over. The two changes were not tried apart. One of those runs still had elections, because its leader was silent for longer than the timeout.
 
-`StrandedTest` covers the submitter's half. The leader's half has no test but those runs. A leader that submitters cannot reach, and that is held up again and again, now keeps the lead until it has run steadily for half a second.
+`StrandedTest` covers the submitter's half, and `ComplaintsTest` the leader's.
+
+## Two leaders that then stayed too long
+
+A leader that submitters could not reach, and that was held up twice a second, never believed them. It now does once their complaints have lasted for 40 of its surveys. Those about a pause end 300 ms after its next status.
+
+A leader whose link slowed within 3 s of a handover for a slow link took the load for the cause, and stayed. The predecessor now reports how many records a second it got through, and a successor that gets less than half of that hands over too. Each such move needs another halving, so the lead does not go round for ever.
+`LinkWatchTest.butNotIfItGetsFarLessThrough` shows it. Neither change was tried on real processes.

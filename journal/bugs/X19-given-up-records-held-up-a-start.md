@@ -1,6 +1,6 @@
 # X19: A relay's abandoned records held up a start
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a build beside other work ([681](../681-a-build-beside-other-work.md)).
 
@@ -10,26 +10,23 @@ Once, in `TimelineTest.aRelaysDiskFromBeforeARestoreHoldsNobodyUpAndIsCutBack`, 
 
 ## Cause
 
-That run's logs were not kept. Two causes give the symptom, and each now has a test that sets it up on purpose.
+That run's logs were not kept. Two causes give the symptom, and by reading only the first fits that run.
 
-1. A timeline began after the copies were made, so the relay was in one that the restored disks never knew. A member could be ready before it counted as being in the timeline, so the test's rolling restart could begin one.
-2. A member that had logged the restore's timeline, but not applied it, did not know that the records were given up, and kept its verdict.
-
-The test waits until all have applied the new timeline, so by reading only the first fits the failure. We also suspected that a relay's status could overtake its timelines, which it cannot.
+1. A timeline began after the copies were made, so the relay was in one that the restored disks never knew. Nothing recorded that its branch had been given up.
+2. A member that had logged the restore's timeline, but not applied it, did not know that the records were given up.
 
 ## Fix
 
-A member is ready only once it is in the timeline. Relays are judged by the newest timelines that any peer of the same history has applied, and afresh at each survey.
+An `override` or a `put-back` notes the relays that it goes without, in `lost-relays`. Such a relay is passed over while it lacks the timeline that began then, and the note is dropped once it has rejoined. A member without the note takes the word of one that has it.
+Relays are also judged by the newest timelines that any peer of the same history has applied.
 
-Judging by the logged timelines was rejected: a start that was never committed would hide a real loss.
-A relay in a timeline that the sequencers never knew still needs an operator, since its branch could as well be the venue's. Times cannot decide, because venue time may run on from an old copy.
-That wait loses nothing. To end it, the sequencers would have to record which relays an operator went without, and forget each once it has joined their history. That was not built.
+Judging by the logged timelines was rejected, since a start that was never committed would hide a real loss. Times cannot decide either, because venue time may run on from an old copy.
+A copy of a sequencer's directory that was made while the note stood brings the note back with it. The model leaves that out.
 
 ## Test
 
-`TimelineTest.aMemberThatHasOnlyLoggedTheRestoreTakesItsPeersWordForIt` shows the second cause. `norDoesOneThatIsInATimelineWhichTheCopiesNeverKnew` shows the first, and is expected to fail.
-The test that failed now makes sure that its copies are of the present timeline, and names the stopped relay at the restore.
+`TimelineTest.norDoesOneThatIsInATimelineWhichTheCopiesNeverKnew`, `aMemberThatWasNotToldOfThatRelayTakesItsPeersWordForIt`, `aMemberThatHasOnlyLoggedTheRestoreTakesItsPeersWordForIt`, and `recovery.pml` with `-DLOST_IS_FORGOTTEN` and `-DLOST_FOR_EVER`. The test that first failed again takes its copies in whatever timeline they fall.
 
 ## Cost
 
-A member may be ready up to a tick later.
+A member keeps dialling such a relay until it is back or has left the cluster file.

@@ -4,9 +4,27 @@ Status: partly fixed.
 
 Found by: a review of the limits that the manual admitted.
 
-It was shown on real processes as [RC3](RC3-two-old-disks-lost-an-order.md), which has the cause, the fix, the test and the cost.
+## How it showed
+
+First as [RC3](RC3-two-old-disks-lost-an-order.md). After that fix, one sequencer was killed and an order was acknowledged. Then the other two and both relays were started on earlier copies, and the venue opened without the order.
+
+## Cause
+
+A relay's answer counted as proof that the stream had gone no further, even if the relay had itself lost records.
+
+## Fix
+
+A relay says that it may have forgotten records if its directory is a copy, was empty, or has outlived its shared memory. Members then wait for an operator if most of them, but not all, are on copies or have lost their data. See [765](../765-what-shows-that-records-are-gone.md).
+
+## Test
+
+`SilentRelayTest.copiesWaitForAnOperatorIfItMayHaveForgottenToo`, `copiesGoOnByThemselvesIfItHasForgottenNothing`, and `evidence.pml` with `-DNO_DOUBT`. On real processes the scene above now waits, and goes on after `override`.
+
+## Cost
+
+Copying two whole machines of a stopped venue now needs an `override`.
 
 ## What no fix can reach
 
-If the disks of all sequencers and all relays are returned to snapshots of one moment, every byte is what it would be after a power cut at that moment. No rule can open the venue in one case and not in the other.
-A client that names its timeline is told of the loss. For the others, the runbook has the operator mark the directories as copies. The test of [X4](X4-damage-on-every-holder.md), which is expected to fail, shows such a loss.
+Snapshots of whole disks do not look like copies. If two machines go back to such snapshots, and the third was down, every byte is what it would be after a power cut at that moment. No rule can open the venue in one case and not in the other, as the model shows with `-DSNAPSHOTS` and `-DALWAYS_ASK`.
+A client that names its timeline is told of the loss. For the others, the runbook has the operator mark the directories as copies. `DamagedLogTest.soIsAReturnOfEveryHolderToASnapshot` is expected to fail.

@@ -1,27 +1,25 @@
 # X4: Damage that passes for a torn tail on every holder loses an order
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: the reasoning in [018](../018-hidden-damage-takes-a-majority.md).
 
 ## How it showed
 
-After a power cut, the last 250 ms of the log are damaged on every member that had fsynced an order, in a way that looks like a torn write. The venue goes on without the order.
+After a power cut, the last 250 ms of the log were damaged on every member that had fsynced an order, in a way that looked like a torn write. The venue went on without the order, and asked nobody.
 
 ## Cause
 
-The mark that says how far a log was fsynced is itself forced only every 250 ms.
+The mark that says how far a log was fsynced was itself forced only every 250 ms. A mark that was missing or zeroed claimed no entry.
 
 ## Fix
 
-The order is now kept if any relay holds it, even one that is down at the start ([RC3](RC3-two-old-disks-lost-an-order.md)).
-
-If none does, every copy is destroyed, and no fix can bring the order back. A second fsync before each acknowledgement would only make the loss known, and only while the mark escapes the same damage. We did not put that on every order's path. A client that names its timeline is told.
+The mark is forced before each acknowledgement, and one that is missing or zeroed beside a log counts as damage. So each holder knows of its loss, and the venue waits for an operator. Nothing can bring back an order of which every copy is destroyed. A disk that loses the mark's write too has gone back in time, which is [X3](X3-old-disks-passed-for-a-restart.md).
 
 ## Test
 
-`DamagedLogTest.suchDamageOnEveryHolderIsNoticed`, which is expected to fail.
+`DamagedLogTest.suchDamageOnEveryHolderIsNoticed`, `SyncedMarkTest`, and `evidence.pml` with `-DLATE_MARK` and `-DERASED_IS_EMPTY`. No real power was cut.
 
 ## Cost
 
-That of RC3.
+Every order waits for a second fsync, and a sequencer makes twice as many. [765](../765-what-shows-that-records-are-gone.md) has the figures.

@@ -30,11 +30,16 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A majority of Raft logs with something wrong. The venue must go on if nothing is lost, and wait if anything may be. */
 @Timeout(180)
 class DamagedLogTest {
     private static final int PAGE_BYTES = 4096;
+
+    /** A sound mark from before the first entry, beside which only the log itself can show damage. */
+    private static final byte[] NO_ENTRY =
+            ByteBuffer.allocate(16).putLong(8, -1).array();
 
     @TempDir
     Path directory;
@@ -75,7 +80,7 @@ class DamagedLogTest {
         try (Cluster cluster = Cluster.of(directory, 3)) {
             String laggard = cluster.followers().get(0);
             cluster.crash(laggard);
-            byte[] earlierMark = markBeforeTrading(cluster, laggard);
+
             cluster.trade(500);
             String damaged = holder == Holder.LEADER
                     ? cluster.leader()
@@ -83,7 +88,7 @@ class DamagedLogTest {
             List<String> holders = new ArrayList<>(cluster.names());
             holders.forEach(cluster::crash);
             holders.remove(damaged);
-            hideDamageIn(cluster.directory(damaged), earlierMark);
+            hideDamageIn(cluster.directory(damaged), NO_ENTRY);
 
             cluster.start(damaged);
             cluster.start(laggard);
@@ -100,26 +105,36 @@ class DamagedLogTest {
     @Test
     void suchDamageOnEveryHolderIsNoticed() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
-            List<String> members = cluster.names();
-            cluster.crash(cluster.followers().get(0));
-            cluster.trade(500);
-            for (String holder : cluster.names()) {
-                cluster.crash(holder);
-                hideDamageIn(cluster.directory(holder), new byte[PAGE_BYTES]);
-            }
-
-            cluster.startAll(members);
-
-            cluster.await(
-                    "a verdict",
-                    () -> !cluster.leaders().isEmpty()
-                            || cluster.whyNotReady(members.get(0)).contains("an operator"));
-            assertThat(cluster.leaders()).isEmpty();
+            expectAWaitAfterDamageOnEveryHolder(cluster, new byte[PAGE_BYTES]);
         }
     }
 
-    private static byte[] markBeforeTrading(Cluster cluster, String member) throws IOException {
-        return Files.readAllBytes(cluster.directory(member).resolve("raft-synced"));
+    private static void expectAWaitAfterDamageOnEveryHolder(Cluster cluster, byte[] mark) throws Exception {
+        List<String> members = cluster.names();
+        cluster.crash(cluster.followers().get(0));
+        cluster.trade(500);
+        for (String holder : cluster.names()) {
+            cluster.crash(holder);
+            hideDamageIn(cluster.directory(holder), mark);
+        }
+
+        cluster.startAll(members);
+
+        cluster.await(
+                "a verdict",
+                () -> !cluster.leaders().isEmpty()
+                        || cluster.whyNotReady(members.get(0)).contains("an operator"));
+        assertThat(cluster.leaders()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "X3: such disks are just as a power cut would have left them",
+            withExceptions = AssertionError.class)
+    void soIsAReturnOfEveryHolderToASnapshot() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            expectAWaitAfterDamageOnEveryHolder(cluster, NO_ENTRY);
+        }
     }
 
     private static void hideDamageIn(Path home, byte[] mark) throws Exception {
@@ -200,10 +215,7 @@ class DamagedLogTest {
         byte[] bytes = Files.readAllBytes(segment);
         switch (damage) {
             case BAD_BYTES_AFTER_A_POWER_CUT -> {
-                // A mark that claims no entry, so that the bytes alone have to show it.
-                Files.write(
-                        home.resolve("raft-synced"),
-                        ByteBuffer.allocate(16).putLong(8, -1).array());
+                Files.write(home.resolve("raft-synced"), NO_ENTRY);
                 scribbleOn(segment, bytes.length - 20);
             }
             case A_PAGE_OF_ZEROS -> {
