@@ -19,6 +19,6 @@ For FIX we weighed three ways to end the notice.
 | When the Logon carries a new tag | No stock engine could log on again without a change, even after a planned move |
 | **When a front end has written the refusal to an open connection** | Chosen. The front end says so in a `ClearingResume` |
 
-An engine logs on again by itself, so its program has to act on the text. A connection that dies just as the refusal is written can still miss it.
+An engine logs on again by itself, so its program has to act on the text. A connection that dies just as the refusal is written misses it, so the notice is [repeated in the session](bugs/BC2-a-notice-of-loss-that-never-arrives-is-used-up.md) until the engine has answered a TestRequest behind it.
 
 A session that first speaks FIX after a loss is told too, since its first Logon may be among what was lost. A new password ends that. A session that is opened after the loss is not told, because nothing sets one that is opened again apart from a new one.

@@ -1,6 +1,6 @@
 # BC1: A Logon that is held up in the network still resets its session
 
-Status: open.
+Status: fixed.
 
 Found by: the outside test of the core's mends.
 
@@ -14,8 +14,22 @@ The fix of [CL3](CL3-an-abandoned-logon-reset-its-session.md) counts a Logon fro
 
 ## Fix
 
-None has been tried. The core could refuse a Logon whose SendingTime is before that of the last one accepted, but it must not lock out an engine whose clock has been set back.
+From cluster version 5, `ClearingLogon` carries its SendingTime, and the core refuses a Logon that is older than the last one accepted.
+
+An engine whose clock has been set back sends such a Logon too. It differs from an abandoned one in that it tries again, and then seems just as late. So the core keeps how late the last refused Logon seemed, and accepts the next if that is the same to within 500 ms.
+
+| Option | Why not |
+|---|---|
+| Refuse until the engine's clock has passed the last Logon | A clock that was an hour ahead would lock its trader out for an hour |
+| Hold a doubtful Logon, and see whether a close follows | A proxy can hold the close back for any time |
+| Answer it provisionally, and test the engine | The answer would use numbers that the core has not given |
 
 ## Test
 
-`LateLogonTest.oneThatWasHeldUpInTheNetworkDoesNotEndTheConnectionAfterIt`, which is expected to fail. It uses a drop-copy session, so it shows the late Logon ending the live connection. The reset has been seen only on real processes.
+`LateLogonTest.oneThatWasHeldUpInTheNetworkDoesNotEndTheConnectionAfterIt`, which was expected to fail, and `twoResetsThatWereHeldUpTogetherResetNothing`. `anEngineWhoseClockHasBeenSetBackIsRefusedOnlyOnce` holds the other side.
+
+## Cost
+
+An engine whose clock is set back to before its last Logon is refused once, or more often if the venue's own delay varies by over 500 ms. A row of `fixOrigin` grows from 32 to 64 bytes.
+
+Two abandoned Logons in a row that are both held up by the same time are exactly what such an engine sends, so the second is accepted. So is one that has the very SendingTime of its successor, as can happen with whole seconds.

@@ -1,6 +1,6 @@
 # CL3: An abandoned Logon reset its session later
 
-Status: partly fixed. [BC1](BC1-a-logon-held-up-in-the-network-resets-its-session.md) is still open.
+Status: fixed.
 
 Found by: the outside test of FIX.
 
@@ -18,7 +18,7 @@ From cluster version 5, `ClearingLogon` names the first number of the session's 
 
 A deadline would have had to be shorter than any engine's patience, and would have refused honest Logons on a busy venue. Nor does the front end try a refused Logon again, since a cut can hide that its engine has gone.
 
-One case is left. A cut of under 2 s may begin after a Logon has arrived and before it is checked, and hide the engine's close. The front end cannot tell that from an engine that still waits.
+A Logon that is held up before it is checked is [BC1](BC1-a-logon-held-up-in-the-network-resets-its-session.md).
 
 ## Test
 

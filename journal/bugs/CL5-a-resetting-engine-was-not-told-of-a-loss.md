@@ -1,6 +1,6 @@
 # CL5: An engine that reset at Logon was never told of lost history
 
-Status: partly fixed. [BC2](BC2-a-notice-of-loss-that-never-arrives-is-used-up.md) is still open.
+Status: fixed.
 
 Found by: the outside test of FIX.
 

@@ -14,14 +14,22 @@ A recovery session checked only the highest number.
 
 ## Fix
 
-From cluster version 5 the core keeps each session's first lost report number, and the count of reports now carries it. A request that begins beyond that is rejected with the cause. No retry uses the notice up. A fetch from exactly that number clears it, since the firm then says that it has nothing later.
+From cluster version 5 the core keeps each session's first lost report number, and the count of reports carries it. A request that begins beyond that is rejected with the cause. No retry uses the notice up. A fetch from exactly that number clears it, since the program then says that it has nothing later.
 
-A request names no timeline, so the notice belongs to the session and not to a program. If the session's engine resumes first, or the operator fetches from that number, another program that shares the session is not told. A program that only fetches should have a session of its own.
+At first the notice belonged to the session. So the session's engine, or the operator's `meridian reports`, used it up for every other program. Now the core keeps a sum of each SenderCompID that has been told (`RecoveryNotices`). The command has a name of its own, and `ReportClient` can be given one.
+
+A program that first comes long after the loss would void reports that it can no longer fetch. So once any program has been told, the notice ends with the retention period.
+
+## Still open
+
+Two programs with the same session and the same SenderCompID send the same bytes, so they share one notice. Two `ReportClient`s that are given no name are such a pair. Telling every connection instead would have each program void and fetch everything again at each Logon, for days.
 
 ## Test
 
-`ReportRecoveryTest.aFirmCannotGoOnFromBeyondALossUntilItHasFetchedFromThere`, which failed before. The finder's script now stops earlier, since its trader is told of the loss too. With that trader logging on again, the firm got the rejection on real processes.
+`ReportRecoveryTest.aFirmCannotGoOnFromBeyondALossUntilItHasFetchedFromThere` and `eachProgramThatSharesASessionIsToldOfALoss`. `andSoIsEachThatSharesItsSenderCompId` is expected to fail.
+
+The finder's script now stops earlier, since its trader is told of the loss too. With that trader logging on again, the firm got the rejection on real processes.
 
 ## Cost
 
-Eight more bytes in an answer between nodes, which 0.4.0 ignores.
+Up to 40 more bytes in an answer between nodes, which 0.4.0 ignores. A program that fetches under another SenderCompID than its engine's is told once more. After a loss, each Clearing session has a row of 64 bytes.

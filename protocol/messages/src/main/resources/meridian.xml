@@ -172,6 +172,8 @@
       <validValue name="AccessEnded" sinceVersion="5">1</validValue>
       <validValue name="Superseded" sinceVersion="5">2</validValue>
       <validValue name="HistoryLost" sinceVersion="5">3</validValue>
+      <validValue name="Overtaken" sinceVersion="5">4</validValue>
+      <validValue name="LossUnconfirmed" sinceVersion="5">5</validValue>
     </enum>
     <enum name="TimelineCause" encodingType="uint8">
       <validValue name="Founded">1</validValue>
@@ -693,6 +695,7 @@
     <field name="resets" id="6" type="Flag" sinceVersion="4"/>
     <field name="firstUnseen" id="7" type="int64" sinceVersion="5"/>
     <field name="passwordMark" id="8" type="int64" sinceVersion="5"/>
+    <field name="sendingTime" id="9" type="int64" sinceVersion="5"/>
   </sbe:message>
   <sbe:message name="ClearingResume" id="76" sinceVersion="3">
     <field name="sessionId" id="1" type="int32"/>
@@ -700,6 +703,8 @@
     <field name="logon" id="3" type="int64"/>
     <field name="expected" id="4" type="int64"/>
     <field name="toldOfLoss" id="5" type="Flag" sinceVersion="5"/>
+    <field name="heardOfLoss" id="6" type="Flag" sinceVersion="5"/>
+    <field name="program" id="7" type="int32" sinceVersion="5"/>
   </sbe:message>
   <sbe:message name="NodeAction" id="67">
     <field name="requestedAt" id="1" type="int64"/>

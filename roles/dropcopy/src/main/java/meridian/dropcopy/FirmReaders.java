@@ -47,6 +47,11 @@ final class FirmReaders {
     private static ReportCount countOf(FirmView firm) {
         return firm == null
                 ? ReportCount.UNKNOWN
-                : new ReportCount(firm.id(), firm.lastReportNumber(), firm.lastNumber(), firm.firstLostReport());
+                : new ReportCount(
+                        firm.id(),
+                        firm.lastReportNumber(),
+                        firm.lastNumber(),
+                        firm.firstLostReport(),
+                        firm.programsTold());
     }
 }

@@ -105,7 +105,12 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
         }
         try (Network network = newNetwork();
                 ReportClient client = new ReportClient(
-                        network, Clock.SYSTEM, cluster.addresses(NodeRole.DROPCOPY), sessionId, password())) {
+                        network,
+                        Clock.SYSTEM,
+                        cluster.addresses(NodeRole.DROPCOPY),
+                        sessionId,
+                        "MERIDIAN-OPERATOR",
+                        password())) {
             reader.accept(client);
         }
     }

@@ -68,7 +68,18 @@ public final class ReportClient extends FixInitiator {
             List<InetSocketAddress> frontEnds,
             int clearingSessionId,
             String password) {
-        this(network, clock, frontEnds, clearingSessionId, password, new Trouble());
+        this(network, clock, frontEnds, clearingSessionId, Integer.toString(clearingSessionId), password);
+    }
+
+    /** @param senderCompId a lasting name of the program's own, so that it is told of lost history although others share its session */
+    public ReportClient(
+            ClientNetwork network,
+            Clock clock,
+            List<InetSocketAddress> frontEnds,
+            int clearingSessionId,
+            String senderCompId,
+            String password) {
+        this(network, clock, frontEnds, clearingSessionId, senderCompId, password, new Trouble());
     }
 
     private ReportClient(
@@ -76,16 +87,10 @@ public final class ReportClient extends FixInitiator {
             Clock clock,
             List<InetSocketAddress> frontEnds,
             int sessionId,
+            String senderCompId,
             String password,
             Trouble trouble) {
-        super(
-                network,
-                clock,
-                frontEnds,
-                sessionId,
-                password,
-                new FixWriter(Integer.toString(sessionId), Fix.RECOVERY),
-                trouble);
+        super(network, clock, frontEnds, sessionId, password, new FixWriter(senderCompId, Fix.RECOVERY), trouble);
         this.network = network;
         this.trouble = trouble;
     }

@@ -26,6 +26,9 @@ public final class ClearingFirms {
 
     private static final long NO_TIMELINE = -1;
 
+    /** Two Logons that seem late by amounts as close as this have a wrong clock in common. Some engines give only whole seconds. */
+    private static final long SAME_LAG_MILLIS = 500;
+
     private final State state;
     private final ClearingReports reports;
     private final Session opened;
@@ -99,7 +102,8 @@ public final class ClearingFirms {
         boolean isInTurn =
                 !isTraders || logon.msgSeqNum() > session.received(); // Or its orders would be asked for again.
         LogonBar bar = barTo(logon);
-        boolean accepted = (bar == LogonBar.None || (bar == LogonBar.HistoryLost && !resets))
+        boolean repeatsNotice = bar == LogonBar.LossUnconfirmed;
+        boolean accepted = (bar == LogonBar.None || repeatsNotice || (bar == LogonBar.HistoryLost && !resets))
                 && isValid(compId)
                 && (resets || (isInTurn && (fixed[0] == 0 || Arrays.equals(fixed, compId))));
         if (accepted) {
@@ -111,15 +115,19 @@ public final class ClearingFirms {
                 session.setResumeLimit(0, 0);
                 state.fixOrigins.put(session.id(), nextNumber() - 1);
             }
-            if (session.resumeLimit() != 0) {
+            if (session.resumeLimit() != 0 || (repeatsNotice && !resets)) {
                 reports.numberReserved(session, 0); // The gap makes an engine say which number it expects.
             }
             if (logon.msgSeqNum() <= session.received()) {
                 session.setReceived(Math.max(1, logon.msgSeqNum()) - 1);
             }
             session.setLogon(nextNumber());
+            state.fixOrigins.onLogon(session.id(), logon.sendingTime());
         }
         reports.logonAnswered(session, logon.token(), accepted, bar);
+        if (accepted && resets && repeatsNotice) {
+            leaveRoomForNotice();
+        }
     }
 
     /** A Logon can be sequenced long after its front end has checked it, and after its engine has given up on it. */
@@ -133,10 +141,27 @@ public final class ClearingFirms {
         if (session.logon() >= logon.firstUnseen()) {
             return LogonBar.Superseded;
         }
+        if (judgeOvertaken(logon.sendingTime())) {
+            return LogonBar.Overtaken;
+        }
         // A trader's numbers cannot show what it has seen, since it may have reset them in what was lost.
-        return opened.speaksFix() && state.fixOrigins.firstLostReport(session.id()) != 0
-                ? LogonBar.HistoryLost
-                : LogonBar.None;
+        if (!opened.speaksFix() || state.fixOrigins.firstLostReport(session.id()) == 0) {
+            return LogonBar.None;
+        }
+        return state.fixOrigins.wasToldOfLoss(session.id()) ? LogonBar.LossUnconfirmed : LogonBar.HistoryLost;
+    }
+
+    /**
+     * A Logon that is older than the last was held up on its way, or its engine's clock has been set back. An engine of the second kind
+     * is still there to try again, and then seems just as late.
+     */
+    private boolean judgeOvertaken(long sentMillis) {
+        if (sentMillis <= 0 || sentMillis >= state.fixOrigins.logonSentMillis(session.id())) {
+            return false;
+        }
+        long lagMillis = state.venue.nowNanos() / 1_000_000 - sentMillis;
+        long lagBefore = state.fixOrigins.swapOvertakenLag(session.id(), lagMillis);
+        return lagBefore == 0 || Math.abs(lagMillis - lagBefore) > SAME_LAG_MILLIS;
     }
 
     /** A connection that has lost the session may still pass on a rejection, since no engine would send that again. */
@@ -159,9 +184,14 @@ public final class ClearingFirms {
             return;
         }
         if (resume.toldOfLoss() == Flag.Yes) {
-            state.fixOrigins.setFirstLostReport(session.id(), 0);
+            onToldOfLoss(resume.program());
         } else if (resume.logon() == session.logon()) {
-            onExpected(resume);
+            if (resume.heardOfLoss() == Flag.Yes) {
+                state.fixOrigins.setFirstLostReport(session.id(), 0);
+            } else {
+                onExpected(resume);
+            }
+            reports.numberReserved(session, resume.token());
         }
     }
 
@@ -170,19 +200,35 @@ public final class ClearingFirms {
             session.setResumeLimit(session.logon(), NO_TIMELINE);
         } else if (resume.expected() <= session.resumeLimit()) {
             session.setResumeLimit(0, 0);
-            state.fixOrigins.setFirstLostReport(session.id(), 0);
+            onToldOfLoss(resume.program());
         }
-        reports.numberReserved(session, resume.token());
+    }
+
+    /** A firm's program has shown by its numbers that it holds nothing lost. A trader's has only been sent a refusal. */
+    private void onToldOfLoss(int program) {
+        if (opened.speaksFix()) {
+            state.fixOrigins.setToldOfLoss(session.id(), state.fixOrigins.firstLostReport(session.id()) != 0);
+        } else {
+            state.fixOrigins.setFirstLostReport(session.id(), 0);
+            state.recoveryNotices.onTold(session.id(), program);
+        }
+    }
+
+    /** The notice of a loss, and the question whether it has arrived, must have numbers before those of any new report. */
+    private void leaveRoomForNotice() {
+        reports.numberReserved(session, 0);
+        reports.numberReserved(session, 0);
     }
 
     /** Nothing here shows whether the timeline before went further than this one knows, so each engine must say where it is. */
     public void onTimelineStarted() {
         boolean followsALoss = state.timelines.followsALoss(state.timelines.current());
         for (int id = 1; id <= state.sessions.highestRow(); id++) {
-            if (followsALoss) {
-                oweNoticeOfLoss(id);
-            }
+            boolean owesNotice = followsALoss && oweNoticeOfLoss(id);
             limitResuming(id);
+            if (owesNotice && opened.speaksFix()) {
+                leaveRoomForNotice();
+            }
         }
     }
 
@@ -216,14 +262,26 @@ public final class ClearingFirms {
         onSessionOpened(logon.sessionId());
     }
 
-    /** It drops the limit of a mere restart, which the engine may have passed in what was lost. That would have it void reports that stand. */
-    private void oweNoticeOfLoss(int id) {
-        if (state.version.active() >= 5 && find(id) && state.fixOrigins.firstLostReport(id) == 0) {
-            state.fixOrigins.setFirstLostReport(id, firm.moveTo(session.firm()).lastReportNumber() + 1);
+    /**
+     * Returns false if the session gets none. It drops the limit of a mere restart, which the engine may have passed in what was lost.
+     * That would have it void reports that stand.
+     */
+    private boolean oweNoticeOfLoss(int id) {
+        if (state.version.active() < 5 || !find(id)) {
+            return false;
+        }
+        long firstLost = firm.moveTo(session.firm()).lastReportNumber() + 1;
+        state.fixOrigins.setToldOfLoss(id, false);
+        if (!opened.speaksFix()) {
+            state.recoveryNotices.onLoss(id, firstLost);
+        }
+        if (state.fixOrigins.firstLostReport(id) == 0) {
+            state.fixOrigins.setFirstLostReport(id, firstLost);
             if (session.reportsKept() != NO_TIMELINE) {
                 session.setResumeLimit(0, 0);
             }
         }
+        return true;
     }
 
     private boolean findClearing(int id) {

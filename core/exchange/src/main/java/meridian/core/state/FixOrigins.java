@@ -5,19 +5,22 @@ import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
 import meridian.core.store.Store;
 
-/** By session: the number of its stream after which a trader's engine last began again from MsgSeqNum 1. */
+/** By session: the number of its stream after which a trader's engine last began again from MsgSeqNum 1, and what may bar its next Logon. */
 public final class FixOrigins extends DenseTable {
-    private static final Layout LAYOUT = new Layout("fixOrigin", 4);
+    private static final Layout LAYOUT = new Layout("fixOrigin", 8);
     private static final Column ORIGIN = LAYOUT.number("origin");
     private static final Column FIRST_LOST_REPORT = LAYOUT.number("firstLostReport");
+    private static final Column TOLD_OF_LOSS = LAYOUT.unsigned("toldOfLoss", Layout.FLAG_BITS);
+    private static final Column LOGON_SENT = LAYOUT.number("logonSentMillis");
+    private static final Column OVERTAKEN_LAG = LAYOUT.number("overtakenLagMillis");
 
     FixOrigins(Store store, PassingState passing) {
         super(store, LAYOUT);
-        passing.add(this, FIRST_LOST_REPORT);
+        passing.add(this, FIRST_LOST_REPORT, TOLD_OF_LOSS, LOGON_SENT, OVERTAKEN_LAG);
     }
 
     public long of(int session) {
-        return exists(session) ? get(session, ORIGIN) : 0;
+        return read(session, ORIGIN);
     }
 
     public void put(int session, long number) {
@@ -26,12 +29,46 @@ public final class FixOrigins extends DenseTable {
 
     /** Unless it is 0, the engine must learn that its reports from this number on were lost, before it may begin again. */
     public long firstLostReport(int session) {
-        return exists(session) ? get(session, FIRST_LOST_REPORT) : 0;
+        return read(session, FIRST_LOST_REPORT);
     }
 
     public void setFirstLostReport(int session, long number) {
-        if (number != firstLostReport(session)) {
-            set(insert(session), FIRST_LOST_REPORT, number);
+        write(session, FIRST_LOST_REPORT, number);
+    }
+
+    /** Whether a refusal has named that loss. It may never have reached the engine. */
+    public boolean wasToldOfLoss(int session) {
+        return read(session, TOLD_OF_LOSS) != 0;
+    }
+
+    public void setToldOfLoss(int session, boolean told) {
+        write(session, TOLD_OF_LOSS, told ? 1 : 0);
+    }
+
+    /** The SendingTime of the last Logon that was accepted, by its engine's clock. */
+    public long logonSentMillis(int session) {
+        return read(session, LOGON_SENT);
+    }
+
+    public void onLogon(int session, long sentMillis) {
+        write(session, LOGON_SENT, sentMillis);
+        write(session, OVERTAKEN_LAG, 0);
+    }
+
+    /** Notes how late a Logon seems that was sent before that one. Returns the same of the last such Logon, or 0 if there was none. */
+    public long swapOvertakenLag(int session, long lagMillis) {
+        long before = read(session, OVERTAKEN_LAG);
+        write(session, OVERTAKEN_LAG, lagMillis == 0 ? 1 : lagMillis);
+        return before;
+    }
+
+    private long read(int session, Column column) {
+        return exists(session) ? get(session, column) : 0;
+    }
+
+    private void write(int session, Column column, long value) {
+        if (value != read(session, column)) {
+            set(insert(session), column, value);
         }
     }
 }

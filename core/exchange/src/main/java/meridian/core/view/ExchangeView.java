@@ -103,11 +103,13 @@ public abstract class ExchangeView {
         }
         ClearingSession row = new ClearingSession(state.clearingSessions);
         int firm = row.find(sessionId) ? row.firm() : sessionId;
+        long unheardLoss = state.fixOrigins.firstLostReport(sessionId);
         return new FirmView(
                 firm,
                 row.find(firm) ? row.lastReportNumber() : 0,
                 lastNumber(Channel.CLEARING, firm),
-                state.fixOrigins.firstLostReport(sessionId));
+                unheardLoss != 0 ? unheardLoss : state.recoveryNotices.firstLostReport(sessionId),
+                state.recoveryNotices.told(sessionId));
     }
 
     public final SessionView session(int id) {

@@ -1,10 +1,14 @@
 package meridian.core.view;
 
+import java.util.List;
+
 /**
  * A clearing firm.
  *
  * @param id that of its first session, whose stream has every report
  * @param lastNumber in that stream
- * @param firstLostReport unless it is 0, the session that asked has yet to learn that reports from this number on were lost
+ * @param firstLostReport unless it is 0, the asking session's programs must learn that reports from this number on were lost
+ * @param programsTold those that have
  */
-public record FirmView(int id, long lastReportNumber, long lastNumber, long firstLostReport) {}
+public record FirmView(
+        int id, long lastReportNumber, long lastNumber, long firstLostReport, List<Integer> programsTold) {}

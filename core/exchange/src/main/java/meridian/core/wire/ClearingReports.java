@@ -106,7 +106,9 @@ public final class ClearingReports {
                 .received(session.received())
                 .resumeLimit(session.resumeLimit())
                 .reportsKept(
-                        bar == LogonBar.HistoryLost ? origins.firstLostReport(session.id()) - 1 : session.reportsKept())
+                        bar == LogonBar.HistoryLost || bar == LogonBar.LossUnconfirmed
+                                ? origins.firstLostReport(session.id()) - 1
+                                : session.reportsKept())
                 .origin(origins.of(session.id()))
                 .accepted(accepted ? Flag.Yes : Flag.No)
                 .bar(bar)

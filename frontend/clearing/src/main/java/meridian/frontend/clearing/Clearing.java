@@ -204,6 +204,7 @@ public final class Clearing extends FrontEnd {
                         .senderCompId(logon.compId())
                         .resets(logon.resets() ? Flag.Yes : Flag.No)
                         .firstUnseen(checked.lastResponse() + 1)
+                        .sendingTime(logon.sentEpochMilli())
                         .passwordMark(checked.passwordMark()));
     }
 
@@ -218,28 +219,20 @@ public final class Clearing extends FrontEnd {
     }
 
     /** Tells the core which number of the stream the engine expects. Returns the token that will show it to have heard. */
-    long resume(Engine engine, long logon, long expected) {
-        submit(
-                engine,
-                begin(new ClearingResumeEncoder())
-                        .sessionId(engine.sessionId)
-                        .token(++lastToken)
-                        .logon(logon)
-                        .expected(expected)
-                        .toldOfLoss(Flag.No));
+    long resume(Engine engine, Logon logon, long answer, long expected) {
+        submit(engine, beginResume(engine, answer).expected(expected).program(logon.program()));
         return lastToken;
     }
 
-    /** The core bars every reset until it has this, so a Logon whose answer nobody awaits does not use the notice up. */
-    void onToldOfLoss(Engine engine) {
-        submit(
-                engine,
-                begin(new ClearingResumeEncoder())
-                        .sessionId(engine.sessionId)
-                        .token(0)
-                        .logon(0)
-                        .expected(0)
-                        .toldOfLoss(Flag.Yes));
+    /** The core bars every reset until it has this, so a Logon whose answer nobody awaits does not use the refusal up. */
+    void onToldOfLoss(Engine engine, Logon logon) {
+        submit(engine, beginResume(engine, 0).toldOfLoss(Flag.Yes).program(logon.program()));
+    }
+
+    /** Tells the core that a trader's engine has read of the loss. Returns the token that will show it to have heard. */
+    long onHeardOfLoss(Engine engine, long answer) {
+        submit(engine, beginResume(engine, answer).heardOfLoss(Flag.Yes));
+        return lastToken;
     }
 
     RequestRoom requestRoom() {
@@ -280,6 +273,17 @@ public final class Clearing extends FrontEnd {
 
     private <E extends MessageEncoderFlyweight> E begin(E encoder) {
         return Envelope.begin(encoder, header, request, 0);
+    }
+
+    private ClearingResumeEncoder beginResume(Engine engine, long answer) {
+        return begin(new ClearingResumeEncoder())
+                .sessionId(engine.sessionId)
+                .token(++lastToken)
+                .logon(answer)
+                .expected(0)
+                .toldOfLoss(Flag.No)
+                .heardOfLoss(Flag.No)
+                .program(0);
     }
 
     private void submit(Engine engine, MessageEncoderFlyweight message) {

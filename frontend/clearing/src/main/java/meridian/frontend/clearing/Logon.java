@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Set;
+import java.util.zip.CRC32C;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixFormatException;
 import meridian.protocol.fix.FixMessage;
@@ -77,6 +79,13 @@ record Logon(
         long apartSeconds = Math.abs(NANOSECONDS.toSeconds(venueNanos) - sentEpochSecond);
         boolean disagree = apartSeconds > CLOSE_SECONDS && apartSeconds < ABSURD_SECONDS;
         return disagree ? SECONDS.toNanos(sentEpochSecond) : venueNanos;
+    }
+
+    /** Tells the programs that share a session apart. It is never 0. */
+    int program() {
+        CRC32C sum = new CRC32C();
+        sum.update(compId.getBytes(StandardCharsets.US_ASCII));
+        return (int) sum.getValue() | 1;
     }
 
     boolean isForRecovery() {

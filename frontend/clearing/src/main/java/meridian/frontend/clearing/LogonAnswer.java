@@ -42,7 +42,11 @@ record LogonAnswer(
 
     String noticeOfLoss() {
         return "the venue may have lost history. It has this session's earlier reports only through number "
-                + reportsKept + ": void any later ones, whose numbers are used again, and then log on again";
+                + reportsKept + ": void any later ones, whose numbers are used again";
+    }
+
+    String refusalForLoss() {
+        return noticeOfLoss() + ", and then log on again";
     }
 
     /** Tells the engine why its Logon was not accepted. */
@@ -51,8 +55,11 @@ record LogonAnswer(
             connection.refuseAccess(Tag.PASSWORD, "the password has been changed, or the session disabled");
         } else if (bar == LogonBar.Superseded) {
             connection.refuse(REPLACED);
+        } else if (bar == LogonBar.Overtaken) {
+            connection.refuse(
+                    "a Logon with a later SendingTime has been accepted: if your clock has been set back, log on again");
         } else if (bar == LogonBar.HistoryLost) {
-            connection.refuse(noticeOfLoss());
+            connection.refuse(refusalForLoss());
         } else if (senderCompId.equals(logon.compId())) {
             connection.refuse("MsgSeqNum too low, expecting " + (received + 1) + " but received " + logon.msgSeqNum()
                     + ": if your numbers are lost, log on with ResetSeqNumFlag");

@@ -23,6 +23,7 @@ final class RecoverySession implements FixSession {
     private final FixConnection connection;
     private final Clearing clearing;
     private final int sessionId;
+    private final Logon logon;
     private final FixWriter writer;
     private final ReportWriter reports;
     private final long venueMinusLocalNanos;
@@ -40,6 +41,7 @@ final class RecoverySession implements FixSession {
         this.connection = connection;
         this.clearing = clearing;
         this.sessionId = sessionId;
+        this.logon = logon;
         writer = connection.newWriter();
         reports = new ReportWriter(clearing);
         venueMinusLocalNanos = logon.answerTimeNanos(clearing.replicas().venueNanos())
@@ -150,7 +152,7 @@ final class RecoverySession implements FixSession {
         }
         long highest = count.lastReportNumber();
         if (range == null) {
-            long firstLost = count.firstLostReport();
+            long firstLost = count.programsTold().contains(logon.program()) ? 0 : count.firstLostReport();
             if (firstLost != 0 && request.from() > firstLost) {
                 return finish(request.reject(
                         beginAnswer(),
@@ -161,8 +163,8 @@ final class RecoverySession implements FixSession {
                 return finish(request.reject(beginAnswer(), request.fault(highest)));
             }
             if (firstLost != 0 && request.from() == firstLost) {
-                clearing.onToldOfLoss(
-                        clearing.engine(sessionId)); // By its own word, the firm has nothing that was lost.
+                // By its own word, this program has nothing that was lost.
+                clearing.onToldOfLoss(clearing.engine(sessionId), logon);
             }
             range = new ReportRange(connection, count, request.first(highest), request.last(highest));
         }

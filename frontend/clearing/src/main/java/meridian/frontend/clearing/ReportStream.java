@@ -44,6 +44,7 @@ final class ReportStream {
 
     // These are null until it is answered.
     private Resumption resumption;
+    private LossNotice notice;
     private Era era;
     private Cursor cursor;
     private Cursor originals;
@@ -145,6 +146,7 @@ final class ReportStream {
 
     void onHeartbeat(String testRequestId) {
         reset.onHeartbeat(testRequestId);
+        notice.onHeartbeat(testRequestId);
         connection.serveSoon();
     }
 
@@ -181,19 +183,26 @@ final class ReportStream {
             answer = LogonAnswer.read(number, message, offset);
         } else if (resumption != null && !ClearingStream.isReport(message, offset)) {
             resumption.onReserved(ClearingStream.token(message, offset));
+            notice.onReserved(ClearingStream.token(message, offset));
         }
         connection.serveSoon();
     }
 
     int poll(long nowNanos) {
         if (answer != null && !started() && connection.isServed()) {
-            answerLogon();
+            answerLogon(nowNanos);
         }
         if (started()) {
             resumption.poll(nowNanos);
             leaveIfReplaced();
         }
         if (!connection.isServed() || (started() && !resumption.isSettled())) {
+            return 0;
+        }
+        if (started() && notice.holdsBack(cursor.next())) {
+            if (notice.isOverdue(nowNanos)) {
+                connection.refuse(answer.refusalForLoss());
+            }
             return 0;
         }
         int work = reserveNumber(nowNanos) + (started() ? sendSome(nowNanos) : 0);
@@ -236,11 +245,11 @@ final class ReportStream {
         }
     }
 
-    private void answerLogon() {
+    private void answerLogon(long nowNanos) {
         if (!answer.accepted()) {
             answer.refuse(logon, connection);
             if (answer.bar() == LogonBar.HistoryLost) {
-                clearing.onToldOfLoss(engine);
+                clearing.onToldOfLoss(engine, logon);
             }
             return;
         }
@@ -250,6 +259,7 @@ final class ReportStream {
         loggedOnInEarlierEra = logon.eraOf(number, answer).isMissedBy(expected, number);
         era = loggedOnInEarlierEra ? Era.of(number).previous() : logon.eraOf(number, answer);
         resumption = new Resumption(connection, clearing, engine, logon, answer);
+        notice = new LossNotice(logon, answer, resumption, () -> clearing.onHeardOfLoss(engine, number), nowNanos);
         long claimed = loggedOnInEarlierEra ? Math.min(expected, Era.LAST_MSG_SEQ_NUM + 1) : logon.nextExpected();
         if (claimed != 0 && !resumption.onExpects(era, claimed)) {
             return;
@@ -276,7 +286,11 @@ final class ReportStream {
     private int sendSome(long nowNanos) {
         int sent = 0;
         int most = MESSAGES_PER_TURN * clearing.turnsOfThisCycle();
-        while (sent < most && connection.isServed() && connection.makeRoom() && mayGoOnInEra()) {
+        while (sent < most
+                && connection.isServed()
+                && !notice.holdsBack(cursor.next())
+                && connection.makeRoom()
+                && mayGoOnInEra()) {
             MessageRun run = cursor.fetch(nowNanos);
             if (run == null || !send(cursor.next(), run.bytes(), run.offset(cursor.next()), nowNanos)) {
                 break;
@@ -304,7 +318,7 @@ final class ReportStream {
         if (finding == ExpiredNumbers.Finding.NO_REPORT) {
             long last = Math.min(cursor.oldestRetained() - 1, resendThrough);
             writer.sendGapFill(first - era.base(), last + 1 - era.base(), true);
-            onSent(last);
+            onSent(last, nowNanos);
         }
         return finding != ExpiredNumbers.Finding.MAYBE_A_REPORT;
     }
@@ -339,7 +353,7 @@ final class ReportStream {
     private boolean send(long number, DirectBuffer message, int offset, long nowNanos) {
         boolean sent = true;
         if (ClearingStream.isReport(message, offset)) {
-            sent = sendReport(number, false, message, offset);
+            sent = notice.admit(message, offset) && sendReport(number, false, message, offset);
         } else if (isOurs(message, offset)) {
             sendSessionMessage(number - era.base());
         } else if (ClearingStream.token(message, offset) < 0 && !logon.lifelong()) {
@@ -352,7 +366,7 @@ final class ReportStream {
             }
         }
         if (sent) {
-            onSent(number);
+            onSent(number, nowNanos);
         }
         return sent;
     }
@@ -380,7 +394,12 @@ final class ReportStream {
     }
 
     private void sendGapFill(long number) {
-        writer.sendGapFill(number - era.base(), number - era.base() + 1, number <= highestSent);
+        SessionMessage instead = notice.take(number);
+        if (instead != null) {
+            writer.send(instead, number - era.base());
+        } else {
+            writer.sendGapFill(number - era.base(), number - era.base() + 1, number <= highestSent);
+        }
     }
 
     private boolean isOurs(DirectBuffer message, int offset) {
@@ -389,7 +408,8 @@ final class ReportStream {
                 && ClearingStream.token(message, offset) == token;
     }
 
-    private void onSent(long last) {
+    private void onSent(long last, long nowNanos) {
+        notice.onSent(last, nowNanos);
         highestSent = Math.max(highestSent, last);
         if (last == resendThrough) {
             resendThrough = 0;

@@ -26,6 +26,7 @@ final class Resumption {
     private final long sinceNanos;
     private State state;
     private long token;
+    private long expected;
     private boolean answeredOutOfTurn;
 
     Resumption(FixConnection connection, Clearing clearing, Engine engine, Logon logon, LogonAnswer answer) {
@@ -35,7 +36,14 @@ final class Resumption {
         this.logon = logon;
         this.answer = answer;
         sinceNanos = clearing.clock().nanoTime();
-        state = answer.resumeLimit() == 0 ? State.SETTLED : State.AWAITING_ENGINE;
+        boolean leavesAGap = answer.resumeLimit() != 0 || (answer.bar() == LogonBar.LossUnconfirmed && !logon.resets());
+        state = leavesAGap ? State.AWAITING_ENGINE : State.SETTLED;
+        expected = answer.number();
+    }
+
+    /** Once it is settled: the number of the stream that the engine expected when it logged on, if it had to say so. */
+    long expected() {
+        return expected;
     }
 
     boolean isSettled() {
@@ -60,19 +68,20 @@ final class Resumption {
     boolean onExpects(Era era, long msgSeqNum) {
         long number = era.base() + msgSeqNum;
         if (number > limit()) {
-            clearing.resume(engine, answer.number(), number);
+            clearing.resume(engine, logon, answer.number(), number);
             clearing.onEngineAhead(engine, msgSeqNum);
             engine.noteExpected(msgSeqNum);
             connection.logOutUnnumbered(Fix.CANNOT_RESUME + cause(), logon.answerTimeNanos(answer.timeNanos()));
         } else if (awaitsEngine() && answer.bar() == LogonBar.HistoryLost) {
-            clearing.resume(engine, answer.number(), number);
-            connection.refuse(answer.noticeOfLoss());
+            clearing.resume(engine, logon, answer.number(), number);
+            connection.refuse(answer.refusalForLoss());
         } else if (answeredOutOfTurn) {
-            clearing.resume(engine, answer.number(), number);
+            clearing.resume(engine, logon, answer.number(), number);
             connection.refuse("the number that you expect is right now: log on again");
         } else if (awaitsEngine()) {
             state = State.AWAITING_CORE;
-            token = clearing.resume(engine, answer.number(), number);
+            expected = number;
+            token = clearing.resume(engine, logon, answer.number(), number);
         }
         return connection.isServed();
     }

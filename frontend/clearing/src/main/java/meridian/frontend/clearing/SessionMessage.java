@@ -43,6 +43,13 @@ record SessionMessage(char type, Consumer<FixWriter> body) {
                         .text(Tag.TEXT, flaw.getMessage()));
     }
 
+    /** A Reject that only tells the engine something. Every engine shows one to its program, and none answers it. */
+    static SessionMessage notice(long logonMsgSeqNum, String text) {
+        return new SessionMessage(
+                Fix.REJECT,
+                body -> body.integer(Tag.REF_SEQ_NUM, logonMsgSeqNum).text(Tag.TEXT, text));
+    }
+
     static SessionMessage unsupported(long msgSeqNum, String msgType, String reason) {
         return new SessionMessage(
                 Fix.BUSINESS_REJECT,

@@ -157,9 +157,13 @@ public final class KnownVersions {
             // Logons that come too late.
             .withFields(ClearingLogonEncoder.TEMPLATE_ID, ClearingLogonEncoder.firstUnseenEncodingOffset())
             .withFields(ClearingLogonAnsweredEncoder.TEMPLATE_ID, ClearingLogonAnsweredEncoder.barEncodingOffset())
+            .withState("fixOrigin.logonSentMillis")
+            .withState("fixOrigin.overtakenLagMillis")
             // Telling an engine that resets of lost history.
             .withFields(ClearingResumeEncoder.TEMPLATE_ID, ClearingResumeEncoder.toldOfLossEncodingOffset())
             .withState("fixOrigin.firstLostReport")
+            .withState("fixOrigin.toldOfLoss")
+            .withState("recoveryNotice")
             // Commands that overlap.
             .withFields(
                     SetInstrumentStatusEncoder.TEMPLATE_ID, SetInstrumentStatusEncoder.expectedStatusEncodingOffset())

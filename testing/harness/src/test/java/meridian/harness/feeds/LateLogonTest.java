@@ -1,5 +1,7 @@
 package meridian.harness.feeds;
 
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static meridian.harness.feeds.Listings.MID;
 import static meridian.harness.feeds.Listings.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,10 +10,11 @@ import java.util.ArrayList;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logons that are checked against an old state, or sequenced long after they were checked (AC4, CL3). */
 class LateLogonTest extends DropCopyScene {
+    private static final String OVERTAKEN = "0 5 a Logon with a later SendingTime has been accepted";
+
     @Test
     void oneThatWasAbandonedDoesNotEndTheConnectionAfterIt() {
         logOnBehindACut().link.close();
@@ -25,9 +28,6 @@ class LateLogonTest extends DropCopyScene {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "BC1: a Logon counts from its arrival, however long ago it was sent",
-            withExceptions = AssertionError.class)
     void oneThatWasHeldUpInTheNetworkDoesNotEndTheConnectionAfterIt() {
         Firm abandoned = new Firm();
         long sentNanos = venue.epochNanos();
@@ -46,6 +46,35 @@ class LateLogonTest extends DropCopyScene {
                 () -> firm.heard.stream().anyMatch(message -> message.matches("closed|.* 8 3-1")));
 
         assertThat(firm.heard).doesNotContain("closed");
+    }
+
+    @Test
+    void twoResetsThatWereHeldUpTogetherResetNothing() {
+        venue.stepVenueTimeToo();
+        firmsTarget = Fix.ORDERS;
+        long sentNanos = venue.epochNanos();
+        venue.run(4_000);
+        assertThat(answerToAReset()).isEqualTo("1 A");
+
+        for (long laterNanos : new long[] {0, SECONDS.toNanos(2)}) {
+            firmsClockErrorNanos = sentNanos + laterNanos - venue.epochNanos();
+            assertThat(answerToAReset()).startsWith(OVERTAKEN);
+        }
+    }
+
+    @Test
+    void anEngineWhoseClockHasBeenSetBackIsRefusedOnlyOnce() {
+        venue.stepVenueTimeToo();
+        firmsTarget = Fix.ORDERS;
+        firmsClockErrorNanos = HOURS.toNanos(1);
+        assertThat(answerToAReset()).isEqualTo("1 A");
+
+        firmsClockErrorNanos = 0;
+        assertThat(answerToAReset()).startsWith(OVERTAKEN);
+        venue.run(1_000);
+        firmsFrontEnd = 1;
+        assertThat(answerToAReset()).isEqualTo("1 A");
+        assertThat(answerToAReset()).isEqualTo("1 A");
     }
 
     @Test
@@ -80,6 +109,12 @@ class LateLogonTest extends DropCopyScene {
         venue.runUntil("an answer", () -> !firm.heard.isEmpty());
 
         assertThat(firm.heard.get(0)).startsWith("0 3 this front end cannot check the password");
+    }
+
+    private String answerToAReset() {
+        Firm trader = new Firm(10, PASSWORD, logon -> logon.character(Tag.RESET_SEQ_NUM_FLAG, 'Y'));
+        venue.runUntil("the answer", () -> !trader.heard.isEmpty());
+        return trader.heard.get(0);
     }
 
     /** The next firm goes to the other front end. */

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A timeline begins after the firm's second message, so an engine that expects more than 3 has heard of lost records (U13). */
 class LostHistoryTest extends DropCopyScene {
@@ -22,6 +21,8 @@ class LostHistoryTest extends DropCopyScene {
     private static final String TRADERS_NOTICE =
             "the venue may have lost history. It has this session's earlier reports only"
                     + " through number 0: void any later ones, whose numbers are used again, and then log on again";
+
+    private static final String REPEATED_NOTICE = TRADERS_NOTICE.replace(", and then log on again", "");
 
     @BeforeEach
     void startATimeline() {
@@ -154,9 +155,6 @@ class LostHistoryTest extends DropCopyScene {
 
     /** The first connection stands for a proxy, which takes the notice and has lost its path to the engine. */
     @Test
-    @ExpectedToFail(
-            value = "BC2: a notice counts as heard once it has been written",
-            withExceptions = AssertionError.class)
     void aTraderThatResetsIsToldOfALossThoughTheFirstNoticeNeverReachedIt() {
         loseHistoryBeforeATraderReturns();
         resettingTrader().expect("0 5 " + TRADERS_NOTICE, "closed");
@@ -166,6 +164,56 @@ class LostHistoryTest extends DropCopyScene {
         venue.run(500);
 
         assertThat(trader.heard).anyMatch(message -> message.contains("lost history"));
+    }
+
+    @Test
+    void theNoticeIsRepeatedUntilTheEngineHasAnsweredTheQuestionBehindIt() {
+        loseHistoryBeforeATraderReturns();
+        resettingTrader().expect("0 5 " + TRADERS_NOTICE, "closed");
+        Firm deaf = resettingTrader();
+        deaf.expect("1 A", "2 3 " + REPEATED_NOTICE, "3 1 HISTORY");
+        deaf.link.close();
+
+        Firm trader = resettingTrader();
+        trader.expect("1 A", "2 3 " + REPEATED_NOTICE, "3 1 HISTORY");
+        trade(1);
+        confirmAndExpectNewReports(trader);
+
+        Firm later = resettingTrader();
+        trade(1);
+        venue.run(500);
+        assertThat(later.heard).startsWith("1 A").noneMatch(message -> message.contains("lost history"));
+    }
+
+    /** After them, it would have the engine void reports that stand. */
+    @Test
+    void itComesBeforeTheReportsThatWereMadeWhileTheEngineWasAway() {
+        firmsTarget = Fix.ORDERS;
+        expectItsNextResetToBeAccepted();
+        loseHistoryBeforeATraderReturns();
+        venue.indexPrice(1, MID);
+        trade(1);
+        firmsLastNumber = 5;
+        new Firm(10, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 2))
+                .expect("0 3 " + TRADERS_NOTICE, "closed");
+
+        Firm trader = new Firm(10, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 30));
+        trader.expect("10 A");
+        trade(1);
+        trader.expectOnlyReports();
+        trader.resend(2, 2);
+        trader.expect("2 3 " + REPEATED_NOTICE);
+        trader.expectOnlyReports();
+        trader.resend(3, 0);
+        trader.expect("3 1 HISTORY");
+        confirmAndExpectNewReports(trader);
+    }
+
+    private void confirmAndExpectNewReports(Firm trader) {
+        trader.expectOnlyReports();
+        trader.send(Fix.HEARTBEAT, body -> body.text(Tag.TEST_REQ_ID, "HISTORY"));
+        venue.runUntil("the reports", () -> trader.reportNumbers.size() >= 2);
+        assertThat(trader.reportNumbers).startsWith(1L, 2L);
     }
 
     /** It may have reset its numbers in what was lost. */

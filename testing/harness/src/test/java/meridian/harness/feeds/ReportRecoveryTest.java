@@ -118,11 +118,7 @@ class ReportRecoveryTest extends DropCopyScene {
 
     @Test
     void aFirmCannotGoOnFromBeyondALossUntilItHasFetchedFromThere() {
-        venue.startTimeline(0x7700_0000_00ABL << 8, TimelineCause.Restored);
-        venue.indexPrice(1, MID);
-        venue.run(20);
-        venue.trade(10, 11, 1, MID, 1);
-        venue.trade(10, 11, 1, MID, 1);
+        loseHistoryAndTradeTwice();
         ReportClient recovery = recovery(FIRM);
 
         for (int attempt = 0; attempt < 2; attempt++) {
@@ -132,6 +128,41 @@ class ReportRecoveryTest extends DropCopyScene {
         }
         assertThat(fetch(recovery, 3, 3)).hasSize(1);
         assertThat(fetch(recovery, 4, 4)).isEqualTo(reportsOf(FIRM).subList(3, 4));
+    }
+
+    @Test
+    void eachProgramThatSharesASessionIsToldOfALoss() {
+        loseHistoryAndTradeTwice();
+        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 3))
+                .expectOnlyReports("3 8 again 3-1-000000AB00", "4 8 again 4-1-000000AB00");
+
+        for (String program : List.of("BOOKS", "RISK")) {
+            ReportClient recovery = new ReportClient(venue, venue, frontEnds, FIRM, program, PASSWORD);
+            assertThatThrownBy(() -> fetch(recovery, 4, 4)).hasMessageContaining("only through number 2");
+            assertThat(fetch(recovery, 3, 3)).hasSize(1);
+        }
+
+        for (String program : List.of(firmsName, "BOOKS", "RISK")) {
+            assertThat(fetch(new ReportClient(venue, venue, frontEnds, FIRM, program, PASSWORD), 4, 4))
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "TC4: programs with one SenderCompID cannot be told apart", withExceptions = AssertionError.class)
+    void andSoIsEachThatSharesItsSenderCompId() {
+        loseHistoryAndTradeTwice();
+        fetch(recovery(FIRM), 3, 3);
+
+        assertThatThrownBy(() -> fetch(recovery(FIRM), 4, 4)).hasMessageContaining("only through number 2");
+    }
+
+    private void loseHistoryAndTradeTwice() {
+        venue.startTimeline(0x7700_0000_00ABL << 8, TimelineCause.Restored);
+        venue.indexPrice(1, MID);
+        venue.run(20);
+        venue.trade(10, 11, 1, MID, 1);
+        venue.trade(10, 11, 1, MID, 1);
     }
 
     @Test

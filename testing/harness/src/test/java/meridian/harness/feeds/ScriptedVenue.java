@@ -126,6 +126,7 @@ final class ScriptedVenue implements Clock, Network {
         ClusterConfig cluster = new ClusterLayout(Path.of("unused"))
                 .nodes(role, 2)
                 .nodes(front, 2)
+                .nodes(NodeRole.ORDERS, 1) // It never runs, but a trader's FIX connection waits for it for 4 s.
                 .build();
         cluster.nodes(role).forEach(node -> replicas.add(new ScriptedReplica(this, cluster, node, factories.get())));
         cluster.nodes(front).forEach(node -> frontEnds.add(new ScriptedFrontEnd(this, cluster, node)));

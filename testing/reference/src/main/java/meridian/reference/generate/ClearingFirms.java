@@ -84,6 +84,8 @@ final class ClearingFirms {
                         .token(tape.sequence)
                         .logon(connection)
                         .toldOfLoss(world.newestVersion() >= 5 ? dice.flag(dice.oneIn(6)) : Flag.No)
+                        .heardOfLoss(world.newestVersion() >= 5 ? dice.flag(dice.oneIn(6)) : Flag.No)
+                        .program(world.newestVersion() >= 5 ? dice.between(0, 12) : 0)
                         .expected(dice.spoil((dice.oneIn(2) ? earlier : logon) + dice.between(-1, 2))));
             }
         }
@@ -93,6 +95,7 @@ final class ClearingFirms {
     private ClearingLogonEncoder checked(ClearingLogonEncoder logon, int sessionId, long lastLogon) {
         if (world.newestVersion() >= 5 && !dice.oneIn(8)) {
             logon.firstUnseen(dice.spoil(lastLogon + dice.oneOf(0, 1, 1, 1, 2, 9)))
+                    .sendingTime(dice.spoil(dice.between(0, 2_000)))
                     .passwordMark(world.passwordMarks.get(sessionId) + (dice.oneIn(10) ? 1 : 0));
         }
         return logon;

@@ -3,6 +3,9 @@ package meridian.reference.model;
 import static meridian.reference.model.Numbers.between;
 import static meridian.reference.model.Rejection.require;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.ClearingResumeDecoder;
@@ -91,14 +94,16 @@ final class Clearing {
     void resume(ClearingResumeDecoder resume) {
         Session session = withReports(resume.sessionId());
         if (resume.toldOfLoss() == Flag.Yes) {
-            session.firstLostReport = 0;
+            tell(session);
             return;
         }
         if (resume.logon() != session.logon) {
             return;
         }
-        if (resume.expected() <= session.resumeLimit) {
+        if (resume.heardOfLoss() == Flag.Yes) {
             session.firstLostReport = 0;
+        } else if (resume.expected() <= session.resumeLimit) {
+            tell(session);
             session.resumeLimit = 0;
             session.reportsKept = 0;
         } else if (session.resumeLimit == 0 && resume.expected() > session.logon) {
@@ -110,18 +115,38 @@ final class Clearing {
 
     void onTimelineStarted(TimelineCause cause) {
         venue.isLaterTimeline = venue.sequence > 1;
+        List<Session> traders = new ArrayList<>();
         if (cause == TimelineCause.RecordsGivenUp
                 || cause == TimelineCause.Restored
                 || cause == TimelineCause.Promoted) {
             for (Session session : venue.sessions.values()) {
                 session.outlivedALoss = true;
                 markLostReports(session);
+                if (session.speaksFix && venue.version >= 5) {
+                    traders.add(session);
+                }
             }
         }
         venue.sessions.values().forEach(Session::limitResuming);
+        traders.sort(Comparator.comparingInt(session -> session.id));
+        traders.forEach(this::reserveTwoNumbers);
+    }
+
+    private static void tell(Session session) {
+        if (session.speaksFix) {
+            session.toldOfLoss = true;
+        } else {
+            session.firstLostReport = 0;
+        }
+    }
+
+    private void reserveTwoNumbers(Session session) {
+        outputs.clearingNumberReserved(session, 0);
+        outputs.clearingNumberReserved(session, 0);
     }
 
     private void markLostReports(Session session) {
+        session.toldOfLoss = false;
         if (venue.version >= 5
                 && (session.speaksFix || session.kind == SessionKind.Clearing)
                 && session.outlivedALoss
@@ -177,7 +202,9 @@ final class Clearing {
         } else if (wasChecked && session.logon >= logon.firstUnseen()) {
             venue.count(Case.LOGON_SUPERSEDED);
             bar = LogonBar.Superseded;
-        } else if (logon.resets() == Flag.Yes && noticeFor(session, logon) != LogonBar.None) {
+        } else if (wasChecked && judgeOvertaken(session, logon.sendingTime())) {
+            bar = LogonBar.Overtaken;
+        } else if (logon.resets() == Flag.Yes && noticeFor(session, logon) == LogonBar.HistoryLost) {
             venue.count(Case.RESET_AFTER_A_LOSS);
             bar = LogonBar.HistoryLost;
         } else {
@@ -187,18 +214,33 @@ final class Clearing {
         return true;
     }
 
+    private boolean judgeOvertaken(Session session, long sendingTime) {
+        if (sendingTime <= 0 || sendingTime >= session.logonSendingTime) {
+            return false;
+        }
+        long lag = venue.nowNanos / 1_000_000 - sendingTime;
+        boolean isJustAsLate = session.overtakenLag != 0 && Math.abs(lag - session.overtakenLag) <= 500;
+        session.overtakenLag = lag == 0 ? 1 : lag;
+        return !isJustAsLate;
+    }
+
     private static LogonBar noticeFor(Session session, ClearingLogonDecoder logon) {
-        return logon.firstUnseen() != 0 && session.speaksFix && session.firstLostReport != 0
-                ? LogonBar.HistoryLost
-                : LogonBar.None;
+        LogonBar notice = session.toldOfLoss ? LogonBar.LossUnconfirmed : LogonBar.HistoryLost;
+        return logon.firstUnseen() != 0 && session.speaksFix && session.firstLostReport != 0 ? notice : LogonBar.None;
     }
 
     private void accept(Session session, ClearingLogonDecoder logon) {
-        if (session.resumeLimit != 0) {
+        boolean isUnconfirmed = noticeFor(session, logon) == LogonBar.LossUnconfirmed;
+        if (session.resumeLimit != 0 || (isUnconfirmed && logon.resets() != Flag.Yes)) {
             outputs.clearingNumberReserved(session, 0);
         }
         outputs.clearingLogonAnswered(session, logon.token(), Flag.Yes, noticeFor(session, logon));
         session.logon = session.clearingMessages;
+        session.logonSendingTime = logon.sendingTime();
+        session.overtakenLag = 0;
+        if (isUnconfirmed && logon.resets() == Flag.Yes) {
+            reserveTwoNumbers(session);
+        }
     }
 
     private Session withReports(int id) {

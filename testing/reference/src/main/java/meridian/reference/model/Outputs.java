@@ -519,7 +519,10 @@ final class Outputs {
                         .reportNumber(session.firm.reports)
                         .received(session.received)
                         .resumeLimit(session.resumeLimit)
-                        .reportsKept(bar == LogonBar.HistoryLost ? session.firstLostReport - 1 : session.reportsKept)
+                        .reportsKept(
+                                bar == LogonBar.HistoryLost || bar == LogonBar.LossUnconfirmed
+                                        ? session.firstLostReport - 1
+                                        : session.reportsKept)
                         .accepted(accepted)
                         .senderCompId(session.senderCompId)
                         .origin(session.origin)

@@ -29,7 +29,11 @@ final class Rollback {
             leaveVersionFour();
         } else {
             venue.accounts.values().forEach(account -> account.blockedWithParent = false);
-            venue.sessions.values().forEach(session -> session.firstLostReport = 0);
+            venue.sessions.values().forEach(session -> {
+                session.firstLostReport = 0;
+                session.logonSendingTime = 0;
+                session.overtakenLag = 0;
+            });
         }
     }
 

@@ -62,6 +62,9 @@ final class Session {
     long reportsKept;
     long origin;
     long firstLostReport;
+    boolean toldOfLoss;
+    long logonSendingTime;
+    long overtakenLag;
 
     // Of a firm's first session.
     final List<Session> laterSessions = new ArrayList<>();
