@@ -1059,6 +1059,7 @@
     <field name="senderCompId" id="10" type="CompId"/>
     <field name="origin" id="11" type="int64" sinceVersion="4"/>
     <field name="bar" id="12" type="LogonBar" sinceVersion="5"/>
+    <field name="setBack" id="13" type="int64" sinceVersion="5"/>
   </sbe:message>
   <!-- In the stream of a trader's FIX session. It has all that its FIX message needs, so any front end can send that again. -->
   <sbe:message name="FixOrderReport" id="187" sinceVersion="4">

@@ -176,12 +176,13 @@ final class FixRequests {
             return rulesOut(
                     terms | FixedTerms.bit(state.stops.kind(order)) | FixedTerms.bit(state.stops.source(order)));
         }
-        return rulesOut(terms) || (rulesOut(FixedTerms.bit(TriggerKind.None)) && !isTriggerReached());
+        return rulesOut(terms) || (rulesOut(FixedTerms.bit(TriggerKind.None)) && !isAReleasedStop());
     }
 
     /** A stop that has been released is like any other order, but its engine goes on calling it a stop. That holds while it would not wait. */
-    private boolean isTriggerReached() {
-        return isTriggerReachedBy(TriggerSource.Mark) || isTriggerReachedBy(TriggerSource.LastTrade);
+    private boolean isAReleasedStop() {
+        return state.releasedStops.mayInclude(order)
+                && (isTriggerReachedBy(TriggerSource.Mark) || isTriggerReachedBy(TriggerSource.LastTrade));
     }
 
     private boolean isTriggerReachedBy(TriggerSource source) {

@@ -161,19 +161,38 @@ class FixRequestsTest {
         expectTheLastTradeToDecideAReplace(0);
     }
 
-    private void expectTheLastTradeToDecideAReplace(long sourcesRuledOut) {
-        bob.on(book).sells(1).at(100);
+    @Test
+    void aPlainOrderCannotBeReplacedByAStopThoughItsTriggerHasBeenReached() {
+        bob.sells(1).at(100);
         buy("traded", 1, 100);
         buy("a", 5, 98);
 
+        replaceByStop(100, 0);
+
+        hears("Refused b/a: 0 filled and 5 open of 5, refusal " + RejectReason.InvalidField.value());
+    }
+
+    private void replaceByStop(long trigger, long sourcesRuledOut) {
+        write(FixRequestKind.Replace, "b", "a");
+        carry(new ReplaceStopEncoder())
+                .orderRef(FixedTerms.allBut(FixedTerms.bit(TriggerKind.Stop)) | sourcesRuledOut)
+                .price(99)
+                .quantity(6)
+                .triggerPrice(trigger);
+        send.request(alice.session());
+    }
+
+    private void expectTheLastTradeToDecideAReplace(long sourcesRuledOut) {
+        writeBuy("a", 5, 98)
+                .triggerKind(TriggerKind.Stop)
+                .triggerSource(TriggerSource.LastTrade)
+                .triggerPrice(100);
+        send.request(alice.session());
+        bob.on(book).sells(1).at(100);
+        buy("traded", 1, 100);
+
         for (long trigger : new long[] {101, 100}) {
-            write(FixRequestKind.Replace, "b", "a");
-            carry(new ReplaceStopEncoder())
-                    .orderRef(FixedTerms.allBut(FixedTerms.bit(TriggerKind.Stop)) | sourcesRuledOut)
-                    .price(99)
-                    .quantity(6)
-                    .triggerPrice(trigger);
-            send.request(alice.session());
+            replaceByStop(trigger, sourcesRuledOut);
             hears(
                     trigger > 100
                             ? "Refused b/a: 0 filled and 5 open of 5, refusal " + RejectReason.InvalidField.value()
@@ -258,7 +277,7 @@ class FixRequestsTest {
         send.service(Sender.NODE);
 
         reset(Long.MAX_VALUE, mark);
-        hears("logon Yes: received 0, origin 4");
+        hears("logon Yes: received 0, origin 6", "reserved 0", "reserved 0");
     }
 
     @Test
@@ -299,8 +318,13 @@ class FixRequestsTest {
     }
 
     private void buy(String clOrdId, long quantity, long price) {
+        writeBuy(clOrdId, quantity, price);
+        send.request(alice.session());
+    }
+
+    private ExtendedOrderEncoder writeBuy(String clOrdId, long quantity, long price) {
         write(FixRequestKind.NewOrder, clOrdId, "");
-        carry(new ExtendedOrderEncoder())
+        return carry(new ExtendedOrderEncoder())
                 .instrumentId((short) book)
                 .side(Side.Buy)
                 .orderType(OrderType.Limit)
@@ -308,7 +332,6 @@ class FixRequestsTest {
                 .price(price)
                 .quantity(quantity)
                 .tag(clOrdId);
-        send.request(alice.session());
     }
 
     private void replace(String clOrdId, String origClOrdId, long quantity, long price) {

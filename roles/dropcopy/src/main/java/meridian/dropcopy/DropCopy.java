@@ -74,15 +74,20 @@ public final class DropCopy implements RoleFactory {
                         id,
                         new Notation(
                                 listing.symbol(), listing.priceDecimals(), listing.quantityDecimals(), quoteDecimals));
+                putAsset(notations, Notations.keyOfBase(id), core.asset(listing.baseAssetId()));
+                putAsset(notations, Notations.keyOfQuote(id), core.asset(listing.quoteAssetId()));
             }
         }
         for (int id = 1; id <= Core.MAX_ASSET_ID; id++) {
-            AssetView asset = core.asset(id);
-            if (asset != null) {
-                notations.put(Notations.keyOfAsset(id), new Notation(asset.symbol(), 0, 0, asset.decimals()));
-            }
+            putAsset(notations, Notations.keyOfAsset(id), core.asset(id));
         }
         return new Listed(notations, delisted);
+    }
+
+    private static void putAsset(Map<Integer, Notation> notations, int key, AssetView asset) {
+        if (asset != null) {
+            notations.put(key, new Notation(asset.symbol(), 0, 0, asset.decimals()));
+        }
     }
 
     private record Publisher(Outlets outlets, PacedLooks looks) implements Role {

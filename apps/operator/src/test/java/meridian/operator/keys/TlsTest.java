@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,7 @@ import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
+import meridian.platform.net.NodeKeys;
 import meridian.platform.net.Tls;
 import meridian.platform.net.Wire;
 import meridian.platform.node.LiveNode;
@@ -277,6 +279,26 @@ class TlsTest {
         assertThat(isEchoed(runningTool, Wire.SOUP)).isFalse();
         assertThatThrownBy(() -> ClusterTls.forClient(cluster))
                 .hasMessageContaining(keys.revocations().toString());
+    }
+
+    @Test
+    void norToAnAdminPort() throws IOException {
+        assertThat(new AdminClient(cluster.keys()).status(server.config(), Duration.ofSeconds(30)))
+                .isPresent();
+
+        KeyMaker.revoke(cluster, "relay-1");
+
+        NodeKeys ofNode = new NodeKeys(cluster, cluster.node("relay-2").orElseThrow(), (kind, detail) -> {});
+        for (AdminClient client : List.of(new AdminClient(cluster.keys()), new AdminClient(ofNode))) {
+            assertThatThrownBy(() -> client.statusOrWhyNot(server.config(), Duration.ofSeconds(30)))
+                    .hasMessageContaining("revoked")
+                    .isInstanceOfSatisfying(
+                            IOException.class,
+                            failure ->
+                                    assertThat(AdminClient.isOverKeys(failure)).isTrue());
+            assertThatThrownBy(() -> client.action(server.config(), "drain", Map.of()))
+                    .hasMessageContaining("revoked");
+        }
     }
 
     private int statusOfView(String name, String operator) throws IOException {

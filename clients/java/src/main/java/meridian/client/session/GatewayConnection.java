@@ -55,6 +55,7 @@ final class GatewayConnection implements LinkHandler {
     private long reassuredNanos;
 
     private long sentNanos;
+    private long heartbeatNanos = OrderEntry.SPARSE_HEARTBEAT_NANOS;
     private long diallingNanos;
     private long diallingCycleNanos;
 
@@ -109,6 +110,11 @@ final class GatewayConnection implements LinkHandler {
     void askWhetherItMayMove() {
         send(MAY_MOVE);
         link.flush();
+    }
+
+    void limitSilence(long millis) {
+        heartbeatNanos = Math.min(heartbeatNanos, MILLISECONDS.toNanos(millis) / 6);
+        send(new Notice(Notice.Code.PATIENCE, millis, "ms").encode());
     }
 
     void logIn(LoginRequest request) {
@@ -203,7 +209,9 @@ final class GatewayConnection implements LinkHandler {
 
     /** If it is owed nothing: how long it can be left alone. */
     long quietNanos(long nowNanos) {
-        return Math.max(0, Math.min(Soup.HEARTBEAT_NANOS, heardNanos + IDLE_PATIENCE_NANOS - nowNanos));
+        return Math.max(
+                0,
+                Math.min(Math.min(Soup.HEARTBEAT_NANOS, heartbeatNanos), heardNanos + IDLE_PATIENCE_NANOS - nowNanos));
     }
 
     /** Heartbeats also keep a scout, or under TLS a login that has to wait, so that an outage makes nobody connect again. */
@@ -215,7 +223,7 @@ final class GatewayConnection implements LinkHandler {
                 excuseSilence(nowNanos); // A scout would only add a handshake to the queues.
             }
         }
-        long intervalNanos = login == null || accepted ? OrderEntry.SPARSE_HEARTBEAT_NANOS : Soup.HEARTBEAT_NANOS;
+        long intervalNanos = login == null || accepted ? heartbeatNanos : Soup.HEARTBEAT_NANOS;
         if (open && nowNanos - sentNanos > intervalNanos) {
             if (login == null && nowNanos - heardNanos > Soup.SILENCE_LIMIT_NANOS) {
                 end("it no longer answers");

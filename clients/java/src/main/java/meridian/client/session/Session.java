@@ -190,6 +190,20 @@ public final class Session implements Duty {
         }
     }
 
+    /** The listener gets the notice {@code MAY_MOVE}, which says whether the session has cancel-on-disconnect. */
+    public void askWhetherItMayMove() {
+        if (ready) {
+            connection.askWhetherItMayMove();
+        }
+    }
+
+    /** Has the gateway end the present connection once this client has been silent for so long, if that is under the usual 15 s. */
+    public void limitSilence(long millis) {
+        if (ready) {
+            connection.limitSilence(millis);
+        }
+    }
+
     /** Drops the connection without a logout, and carries on at the next gateway. */
     public void changeGateway() {
         if (ready) {

@@ -26,6 +26,16 @@ public final class Notations {
         return -assetId;
     }
 
+    /** The notation of an instrument's base asset is repeated under this key, except by a replica of release 0.4.0. */
+    public static int keyOfBase(int instrumentId) {
+        return Integer.MIN_VALUE + 2 * instrumentId;
+    }
+
+    /** Likewise. */
+    public static int keyOfQuote(int instrumentId) {
+        return keyOfBase(instrumentId) + 1;
+    }
+
     public static DirectBuffer encode(Map<Integer, Notation> byKey, Set<Integer> delisted) {
         UnsafeBuffer answer = new UnsafeBuffer(new byte[byKey.size() * ENTRY_BYTES]);
         int at = 0;

@@ -106,6 +106,7 @@ public final class ClearingFirms {
         boolean accepted = (bar == LogonBar.None || repeatsNotice || (bar == LogonBar.HistoryLost && !resets))
                 && isValid(compId)
                 && (resets || (isInTurn && (fixed[0] == 0 || Arrays.equals(fixed, compId))));
+        long setBackMillis = 0;
         if (accepted) {
             if (isTraders || logon.fixesCompId() == Flag.Yes) {
                 session.setSenderCompId(compId);
@@ -122,9 +123,10 @@ public final class ClearingFirms {
                 session.setReceived(Math.max(1, logon.msgSeqNum()) - 1);
             }
             session.setLogon(nextNumber());
-            state.fixOrigins.onLogon(session.id(), logon.sendingTime());
+            setBackMillis =
+                    state.fixOrigins.onLogon(session.id(), logon.sendingTime(), millisSince(logon.sendingTime()));
         }
-        reports.logonAnswered(session, logon.token(), accepted, bar);
+        reports.logonAnswered(session, logon.token(), accepted, bar, setBackMillis);
         if (accepted && resets && repeatsNotice) {
             leaveRoomForNotice();
         }
@@ -159,9 +161,13 @@ public final class ClearingFirms {
         if (sentMillis <= 0 || sentMillis >= state.fixOrigins.logonSentMillis(session.id())) {
             return false;
         }
-        long lagMillis = state.venue.nowNanos() / 1_000_000 - sentMillis;
+        long lagMillis = millisSince(sentMillis);
         long lagBefore = state.fixOrigins.swapOvertakenLag(session.id(), lagMillis);
         return lagBefore == 0 || Math.abs(lagMillis - lagBefore) > SAME_LAG_MILLIS;
+    }
+
+    private long millisSince(long epochMilli) {
+        return state.venue.nowNanos() / 1_000_000 - epochMilli;
     }
 
     /** A connection that has lost the session may still pass on a rejection, since no engine would send that again. */

@@ -34,6 +34,7 @@ public final class VersionSwitch {
         }
         if (wanted != version.active()) {
             version.activate(wanted, state.venue.sequence());
+            state.releasedStops.clear();
             state.passing.clearFor(version);
         }
         version.setRollingBack(false);

@@ -12,11 +12,12 @@ public final class FixOrigins extends DenseTable {
     private static final Column FIRST_LOST_REPORT = LAYOUT.number("firstLostReport");
     private static final Column TOLD_OF_LOSS = LAYOUT.unsigned("toldOfLoss", Layout.FLAG_BITS);
     private static final Column LOGON_SENT = LAYOUT.number("logonSentMillis");
+    private static final Column LOGON_LAG = LAYOUT.number("logonLagMillis");
     private static final Column OVERTAKEN_LAG = LAYOUT.number("overtakenLagMillis");
 
     FixOrigins(Store store, PassingState passing) {
         super(store, LAYOUT);
-        passing.add(this, FIRST_LOST_REPORT, TOLD_OF_LOSS, LOGON_SENT, OVERTAKEN_LAG);
+        passing.add(this, FIRST_LOST_REPORT, TOLD_OF_LOSS, LOGON_SENT, LOGON_LAG, OVERTAKEN_LAG);
     }
 
     public long of(int session) {
@@ -50,9 +51,13 @@ public final class FixOrigins extends DenseTable {
         return read(session, LOGON_SENT);
     }
 
-    public void onLogon(int session, long sentMillis) {
+    /** Returns by how much this Logon seems later than the one before. It is 0 unless both have a time. */
+    public long onLogon(int session, long sentMillis, long lagMillis) {
+        long setBackMillis = sentMillis > 0 && logonSentMillis(session) > 0 ? lagMillis - read(session, LOGON_LAG) : 0;
+        write(session, LOGON_LAG, sentMillis > 0 ? lagMillis : 0);
         write(session, LOGON_SENT, sentMillis);
         write(session, OVERTAKEN_LAG, 0);
+        return setBackMillis;
     }
 
     /** Notes how late a Logon seems that was sent before that one. Returns the same of the last such Logon, or 0 if there was none. */

@@ -48,6 +48,7 @@ public final class State {
     public final Stops stops = store.add(new Stops(store, orderAttributes, stopQueues));
     public final Pairs pairs = store.add(new Pairs(store, orderAttributes));
     public final Expiries expiries = store.add(new Expiries(this));
+    public final ReleasedStops releasedStops = store.add(new ReleasedStops(this));
     public final Orders orders = store.add(new Orders(this));
     public final Tags tags = store.add(new Tags(this));
     public final Nonces nonces = store.add(new Nonces(this));

@@ -110,6 +110,7 @@ public final class Ticket {
     public void endWait() {
         addHolding();
         state.stops.endWait(order);
+        state.releasedStops.add(order);
         state.openOrders.addIfReducing(this);
     }
 

@@ -98,7 +98,7 @@ public final class ClearingReports {
         reserved.send(session.id(), counts.nextNumber());
     }
 
-    public void logonAnswered(ClearingSession session, long token, boolean accepted, LogonBar bar) {
+    public void logonAnswered(ClearingSession session, long token, boolean accepted, LogonBar bar, long setBackMillis) {
         answered.encoder
                 .token(token)
                 .sinceLastReport(counts.moveTo(session.id()).countSinceLastReport(false))
@@ -112,6 +112,7 @@ public final class ClearingReports {
                 .origin(origins.of(session.id()))
                 .accepted(accepted ? Flag.Yes : Flag.No)
                 .bar(bar)
+                .setBack(setBackMillis)
                 .putSenderCompId(session.senderCompId(), 0);
         answered.send(session.id(), counts.nextNumber());
     }

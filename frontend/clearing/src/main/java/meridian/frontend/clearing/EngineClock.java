@@ -31,6 +31,7 @@ final class EngineClock {
 
     private static final long LONG_AGO_MILLIS = DAYS.toMillis(1);
 
+    private final long cameNanos;
     private long localMinusEngineMillis;
 
     /** Of the last message. */
@@ -55,6 +56,7 @@ final class EngineClock {
         isUnknown = lateMillis < -DOUBT_MILLIS || lateMillis > LATE_LOGON_MILLIS;
         localMinusEngineMillis = NANOSECONDS.toMillis(cameNanos) - Math.max(logonEpochMilli, cameEpochMilli);
         testedNanos = cameNanos - TEST_INTERVAL_NANOS;
+        this.cameNanos = cameNanos;
         loggedOnNanos = cameNanos;
     }
 
@@ -102,6 +104,16 @@ final class EngineClock {
     long firstSentNanos(FixMessage message, long nowNanos) {
         long ageMillis = delayMillis + millisSinceFirstCopy(message, message.epochMilli(Tag.SENDING_TIME));
         return nowNanos - MILLISECONDS.toNanos(Math.min(ageMillis, LONG_AGO_MILLIS));
+    }
+
+    /**
+     * How far the clock has been set back since the Logon before this one. A resent message may be that much older than it says.
+     *
+     * @param seemingMillis as the core has measured it, which includes the time that this Logon has waited in the venue
+     */
+    long setBackNanos(long seemingMillis) {
+        long setBackMillis = seemingMillis - NANOSECONDS.toMillis(loggedOnNanos - cameNanos);
+        return setBackMillis > DOUBT_MILLIS ? MILLISECONDS.toNanos(Math.min(setBackMillis, LONG_AGO_MILLIS)) : 0;
     }
 
     private String testId() {

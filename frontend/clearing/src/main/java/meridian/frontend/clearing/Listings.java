@@ -53,6 +53,12 @@ final class Listings {
         return instrumentIds.getOrDefault(symbol, 0);
     }
 
+    /** Of an instrument that this copy has. Null if the instrument has no such asset, or the replica has not said. */
+    String assetSymbol(int key) {
+        Notation notation = notations.get(key);
+        return notation == null ? null : notation.symbol();
+    }
+
     /** Returns whether the copy is already as new as that. */
     boolean refreshTo(long thenNanos) {
         if (asOfNanos - thenNanos >= 0) {

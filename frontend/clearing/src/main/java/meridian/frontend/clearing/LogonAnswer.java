@@ -18,7 +18,8 @@ record LogonAnswer(
         long resumeLimit,
         long reportsKept,
         long origin,
-        LogonBar bar) {
+        LogonBar bar,
+        long setBackMillis) {
     static final String REPLACED = "the session has logged on through another connection";
 
     /** Null if the message is of another kind. */
@@ -37,7 +38,8 @@ record LogonAnswer(
                 answer.resumeLimit(),
                 answer.reportsKept(),
                 Math.max(0, answer.origin()),
-                answer.bar());
+                answer.bar(),
+                Math.max(0, answer.setBack()));
     }
 
     String noticeOfLoss() {

@@ -59,6 +59,9 @@ final class OrderTerms {
     final BigDecimal display;
     final BigDecimal amount;
 
+    /** Null if it states none. */
+    final StatedCurrency currency;
+
     /** Throws {@link FixFormatException} for the first field that cannot be used. */
     OrderTerms(FixMessage message, boolean isReplace) {
         UnsupportedTerms.refuse(message);
@@ -73,6 +76,7 @@ final class OrderTerms {
         amount = number(message, Tag.CASH_ORDER_QTY, isByAmount);
         quantity = number(message, Tag.ORDER_QTY, !isByAmount);
         display = number(message, Tag.MAX_FLOOR, message.has(Tag.MAX_FLOOR));
+        currency = StatedCurrency.of(message, isByAmount);
         triggerSource = triggerSource(message);
         selfTradeRule = selfTradeRule(message);
 

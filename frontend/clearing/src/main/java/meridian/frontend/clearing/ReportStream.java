@@ -99,9 +99,9 @@ final class ReportStream {
         return highestSent > 0;
     }
 
-    /** Once it has started: the number of the stream that answered the Logon. */
-    long logonNumber() {
-        return answer.number();
+    /** Once it has started. */
+    LogonAnswer answer() {
+        return answer;
     }
 
     /** Likewise. It is 0 while anything is still to be sent, or sent again. */

@@ -59,6 +59,9 @@ final class RequestWriter {
         if (request.faultyTag == 0 && request.kind != FixRequestKind.Status) {
             try {
                 TraderRequest.require(instrumentId != 0 || request.symbol.isEmpty(), Tag.SYMBOL);
+                if (request.terms != null && request.terms.currency != null) {
+                    request.terms.currency.check(listings, instrumentId);
+                }
                 writeCargo(request, instrumentId, sentNanos);
             } catch (FixFormatException e) {
                 wrapper.faultyTag(e.tag());

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixMessage;
+import meridian.protocol.fix.Tag;
 import meridian.protocol.sbe.FixRequestKind;
 
 /** A trader's session. Its requests go to an {@link OrderFlow}, and their answers come back in its stream, as a clearing firm's reports do. */
@@ -26,6 +27,7 @@ final class TradingSession extends SequencedSession {
     private final InboundNumbers inbound;
     private final OrderFlow orders;
     private final String account;
+    private final long logonMsgSeqNum;
     private final EngineClock engineClock;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private boolean isEnding;
@@ -44,6 +46,7 @@ final class TradingSession extends SequencedSession {
         super(connection, clearing, engine, logon, inbound, orders::actedOn);
         this.inbound = inbound;
         this.orders = orders;
+        logonMsgSeqNum = logon.msgSeqNum();
         account = Integer.toString(accountId);
         progressNanos = backloggedNanos = clearing.clock().nanoTime();
         long cameNanos = connection.lastHeardNanos(progressNanos);
@@ -59,8 +62,11 @@ final class TradingSession extends SequencedSession {
         }
         if (!isEnding) {
             long nowNanos = clearing.clock().nanoTime();
-            orders.add(
-                    new TraderRequest(kind, message, account, engineClock.firstSentNanos(message, nowNanos), nowNanos));
+            long firstSentNanos = engineClock.firstSentNanos(message, nowNanos);
+            if (message.flag(Tag.POSS_DUP_FLAG) && message.integer(Tag.MSG_SEQ_NUM) < logonMsgSeqNum) {
+                firstSentNanos -= engineClock.setBackNanos(reports.answer().setBackMillis());
+            }
+            orders.add(new TraderRequest(kind, message, account, firstSentNanos, nowNanos));
         }
         return null;
     }
@@ -140,7 +146,9 @@ final class TradingSession extends SequencedSession {
         }
         int work = super.serve(nowNanos);
         orders.onReported(reports.writer().takeAnswersSent());
-        return isLoggedOn() && connection.isServed() ? work + orders.poll(reports.logonNumber(), this, nowNanos) : work;
+        return isLoggedOn() && connection.isServed()
+                ? work + orders.poll(reports.answer().number(), this, nowNanos)
+                : work;
     }
 
     @Override

@@ -84,6 +84,8 @@ final class ClientPackets implements LinkHandler {
         Notice notice = Notice.decode(packet, offset, length);
         if (notice.code() == Code.HEARTBEAT) {
             connection.spaceHeartbeats(notice.number());
+        } else if (notice.code() == Code.PATIENCE) {
+            connection.limitSilence(notice.number());
         } else if (notice.code() == Code.MAY_MOVE && connection.accepted() && connection.session() != null) {
             connection.session().onAskedWhetherItMayMove();
         }

@@ -64,6 +64,9 @@ final class Connection extends Client {
     private long heardNanos;
     private long sentNanos;
     private long heartbeatNanos = Soup.HEARTBEAT_NANOS;
+
+    /** Null unless the client has asked for one. */
+    private SilenceLimit silenceLimit;
     /** When the client was last owed nothing, or was shown that it has been heard. A fill does not show that. */
     private long reassuredNanos;
 
@@ -307,7 +310,10 @@ final class Connection extends Client {
     }
 
     private void restIfIdle(long nowNanos) {
-        rests = !mayHoldBytes && !paused && (isKeptScout() || (accepted && session != null && session.isIdle()));
+        rests = !mayHoldBytes
+                && !paused
+                && silenceLimit == null
+                && (isKeptScout() || (accepted && session != null && session.isIdle()));
         restsSinceNanos = nowNanos;
         restsUntilNanos = heardNanos + Soup.SILENCE_LIMIT_NANOS;
         if (accepted && sentNanos + heartbeatNanos - restsUntilNanos < 0) {
@@ -332,6 +338,8 @@ final class Connection extends Client {
             close(Code.TIMED_OUT, 0, "no Login Request arrived");
         } else if ((accepted || isKeptScout()) && !paused && nowNanos - heardNanos > Soup.SILENCE_LIMIT_NANOS) {
             close(Code.TIMED_OUT, 0, "not even a heartbeat has arrived for 15 s");
+        } else if (silenceLimit != null && silenceLimit.hasPassed(paused ? nowNanos : heardNanos, nowNanos)) {
+            close(Code.TIMED_OUT, 0, "not even a heartbeat has arrived for as long as you have allowed");
         } else if (loginRequested) {
             reportAvailability(venueUnavailable, askOthers);
             if (session != null) {
@@ -370,6 +378,10 @@ final class Connection extends Client {
     /** By enough to be worth another notice. The number is the time that outcomes take, or 0 if there are none. */
     private static boolean isWorse(Notice now, Notice before) {
         return before.number() != 0 && (now.number() == 0 || now.number() > before.number() * 3 / 2);
+    }
+
+    void limitSilence(long millis) {
+        silenceLimit = new SilenceLimit(MILLISECONDS.toNanos(millis));
     }
 
     void spaceHeartbeats(long millis) {

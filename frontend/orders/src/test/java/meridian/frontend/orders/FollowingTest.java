@@ -128,20 +128,7 @@ class FollowingTest {
     @Test
     void followersThatAreFarBehindCatchUpInTurn() {
         LibraryClient alice = new LibraryClient(venue, ALICE);
-        List<Reader> readers = Stream.generate(() -> new Reader(BOB, SteppedVenue.PASSWORD))
-                .limit(16)
-                .toList();
-        for (Reader reader : readers) {
-            reader.client.moveOn("it is about to stall");
-            reader.stalled = true;
-        }
-        for (int count = 1; count <= 10_000; count++) {
-            alice.send(Messages.immediateOrder(0));
-            if (count % 100 == 0) {
-                venue.runMillis(5);
-            }
-        }
-        venue.runMillis(500);
+        List<Reader> readers = followersFarBehind(alice);
         readers.forEach(reader -> reader.stalled = false);
 
         List<Long> answeredInEachStep = new ArrayList<>();
@@ -157,6 +144,43 @@ class FollowingTest {
         assertThat(readers)
                 .extracting(reader -> reader.of(ALICE).equals(alice.responses.subList(1, alice.responses.size())))
                 .containsOnly(true);
+    }
+
+    @Test
+    void andWaitWhileTheLinkToTheirFrontEndIsBackedUp() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        List<Reader> readers = followersFarBehind(alice);
+        readers.forEach(reader -> reader.stalled = false);
+        for (int millis = 0; millis < 3_000 && readers.stream().allMatch(reader -> reader.heard.isEmpty()); millis++) {
+            venue.runMillis(1);
+        }
+
+        venue.frontEnd(1).frozen = venue.frontEnd(2).frozen = true;
+        venue.runMillis(550);
+        venue.frontEnd(1).frozen = venue.frontEnd(2).frozen = false;
+        venue.runMillis(30);
+
+        assertThat(readers).filteredOn(reader -> !reader.heard.isEmpty()).size().isBetween(1, 8);
+        venue.runMillis(3_000);
+        assertThat(readers).allMatch(reader -> reader.of(ALICE).size() >= 10_000);
+    }
+
+    private List<Reader> followersFarBehind(LibraryClient alice) {
+        List<Reader> readers = Stream.generate(() -> new Reader(BOB, SteppedVenue.PASSWORD))
+                .limit(16)
+                .toList();
+        for (Reader reader : readers) {
+            reader.client.moveOn("it is about to stall");
+            reader.stalled = true;
+        }
+        for (int count = 1; count <= 10_000; count++) {
+            alice.send(Messages.immediateOrder(0));
+            if (count % 100 == 0) {
+                venue.runMillis(5);
+            }
+        }
+        venue.runMillis(500);
+        return readers;
     }
 
     @Test

@@ -253,13 +253,24 @@ class HandshakesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "P3: a standby shows no password, so strangers with an address each can take its place",
-            withExceptions = AssertionError.class)
     void andSoDoesOneFromManyAddresses() {
         SteppedVenue small = new SteppedVenue(20, 1, true);
         BareClient honest = scout(small, "10.0.0.1");
         IntStream.range(0, 100).forEach(stranger -> scout(small, "10.6.6." + stranger));
+
+        assertThat(honest.closed).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "P3: a standby shows no password, so one that comes amid strangers counts as one of them",
+            withExceptions = AssertionError.class)
+    void evenIfTheStandbyComesInTheMiddleOfIt() {
+        SteppedVenue small = new SteppedVenue(20, 1, true);
+        IntStream.range(0, 50).forEach(stranger -> scout(small, "10.6.6." + stranger));
+
+        BareClient honest = scout(small, "10.0.0.1");
+        IntStream.range(50, 100).forEach(stranger -> scout(small, "10.6.6." + stranger));
 
         assertThat(honest.closed).isFalse();
     }

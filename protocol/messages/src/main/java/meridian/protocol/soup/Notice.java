@@ -46,6 +46,8 @@ public record Notice(Code code, long number, String text) {
         MAY_MOVE,
         /** From a client: while it is owed nothing, a heartbeat after so many milliseconds of silence is enough. */
         HEARTBEAT,
+        /** From a client: after so many milliseconds of its silence it is to be taken for dead. */
+        PATIENCE,
 
         // The connection is closed after each of the rest.
 

@@ -158,12 +158,15 @@ public final class KnownVersions {
             .withFields(ClearingLogonEncoder.TEMPLATE_ID, ClearingLogonEncoder.firstUnseenEncodingOffset())
             .withFields(ClearingLogonAnsweredEncoder.TEMPLATE_ID, ClearingLogonAnsweredEncoder.barEncodingOffset())
             .withState("fixOrigin.logonSentMillis")
+            .withState("fixOrigin.logonLagMillis")
             .withState("fixOrigin.overtakenLagMillis")
             // Telling an engine that resets of lost history.
             .withFields(ClearingResumeEncoder.TEMPLATE_ID, ClearingResumeEncoder.toldOfLossEncodingOffset())
             .withState("fixOrigin.firstLostReport")
             .withState("fixOrigin.toldOfLoss")
             .withState("recoveryNotice")
+            // Replacing a stop that has been released.
+            .withState("releasedStop")
             // Commands that overlap.
             .withFields(
                     SetInstrumentStatusEncoder.TEMPLATE_ID, SetInstrumentStatusEncoder.expectedStatusEncodingOffset())

@@ -207,6 +207,21 @@ class FixOrdersTest {
     }
 
     @Test
+    void aCurrencyMustBeThatOfThePriceOrOfTheQuantity() throws Exception {
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1")) {
+            int number = 1;
+            for (String fields : List.of("15=EUR", "15=BTC", "15=USD|167=FOR", "15=USD|460=4", "55=BTC-PERP|15=EUR")) {
+                alice.send("35=D|34=" + ++number + "|11=a" + BUY + "|" + fields);
+                assertThat(nextReport(alice)).as(fields).containsAllEntriesOf(TradersEngine.parse("150=8|103=11"));
+            }
+            for (String fields : List.of("15=USD", "15=ETH", "15=ETH|167=FOR", "55=BTC-PERP|15=BTC")) {
+                alice.send("35=D|34=" + ++number + "|11=" + number + BUY + "|" + fields);
+                assertThat(nextReport(alice)).as(fields).doesNotContainEntry(103, "11");
+            }
+        }
+    }
+
+    @Test
     void aReplaceWithOtherFixedTermsIsRejected() {
         String stop = BUY + "|40=4|99=3300|44=3310";
         try (StockTrader alice = stock(newTrader())) {
@@ -364,6 +379,26 @@ class FixOrdersTest {
             alice.send("35=0|34=3|112=" + alice.testRequests.poll(60, SECONDS) + "|52=" + time(-3));
             alice.send("35=D|34=4|11=b|52=" + time(-3) + BUY);
             alice.expect("11=b|150=0");
+        }
+    }
+
+    @Test
+    void aClockThatIsSetBackDoesNotMakeAResentOrderYounger() throws Exception {
+        int id = newTrader();
+        new ScriptedTrader(frontEnds.get(0), id, "34=1|52=" + time(3_600)).close();
+
+        for (boolean isAccepted = false; !isAccepted; ) {
+            try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(1), id, "34=3")) {
+                Map<Integer, String> first = alice.next();
+                isAccepted = first.get(35).equals("2");
+                if (isAccepted) {
+                    alice.send("35=4|34=1|43=Y|123=Y|36=2");
+                    alice.send("35=D|34=2|43=Y|122=" + time(0) + "|11=a" + BUY);
+                    assertThat(nextReport(alice)).containsAllEntriesOf(TradersEngine.parse("11=a|150=8|103=8"));
+                } else {
+                    assertThat(first.get(58)).contains("a later SendingTime");
+                }
+            }
         }
     }
 

@@ -78,6 +78,22 @@ class LateLogonTest extends DropCopyScene {
     }
 
     @Test
+    void oneThatReplacesADeadConnectionNeedsNoPlaceOfItsOwn() {
+        Firm dead = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 30));
+        dead.expect("3 A");
+        firmsTarget = Fix.RECOVERY;
+        for (int others = 0; others < 7; others++) {
+            new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 30)).expect("1 A");
+        }
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("0 3 this session has 8 connections here already", "closed");
+
+        firmsTarget = Fix.VENUE;
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("4 A");
+
+        dead.expect("0 3 the session has logged on through another connection", "closed");
+    }
+
+    @Test
     void oneThatIsStillAwaitedIsToldOfTheOther() {
         Firm late = logOnBehindACut();
         new Firm(FIRM, PASSWORD, logon -> {}).expect("3 A");

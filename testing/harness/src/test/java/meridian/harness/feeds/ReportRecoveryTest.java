@@ -149,7 +149,9 @@ class ReportRecoveryTest extends DropCopyScene {
     }
 
     @Test
-    @ExpectedToFail(value = "TC4: programs with one SenderCompID cannot be told apart", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "TC4: programs with one SenderCompID cannot be told apart",
+            withExceptions = AssertionError.class)
     void andSoIsEachThatSharesItsSenderCompId() {
         loseHistoryAndTradeTwice();
         fetch(recovery(FIRM), 3, 3);

@@ -25,6 +25,8 @@ import meridian.risk.Risk;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RiskTest {
@@ -81,12 +83,15 @@ class RiskTest {
         assertThat(venue.clientDials).as("it was never refused").isEqualTo(dials);
     }
 
-    @Test
-    void aClientWhoseRecordIsLostIsToldOnceAndThenAnswered() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aClientWhoseRecordIsLostIsToldOnceAndThenAnswered(boolean hasAskedBefore) {
         venue.startTimelineWithPrice(0xA);
         venue.run(100);
         QueryClient alice = as(ALICE);
-        alice.account(0);
+        if (hasAskedBefore) {
+            alice.account(0);
+        }
         long lostOutcome = venue.core.sequence() + 1_000_000;
         alice.atLeast(lostOutcome);
         venue.startTimeline(0xB, TimelineCause.Restored);

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What somebody without a password, or with a single one, can take from the others. Callers have addresses of their own here. */
 class StrangersTest {
@@ -271,19 +272,39 @@ class StrangersTest {
     @Test
     void aGuesserAtTheOperatorsAddressDoesNotKeepHerFromThePortForQueries() {
         port = venue.listeners.get(venue.start(NodeRole.RISK, Risk::new).get(0));
+        expectItsOwnerToGetInBesideAGuesser(OPERATOR);
+    }
+
+    @Test
+    void norATraderFromAPortWhereItHasLoggedInFromThere() {
+        new Caller(HOME).logIn(10, PASSWORD);
+        venue.run(20);
+
+        expectItsOwnerToGetInBesideAGuesser(10);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "F12: a port that has never seen the trader cannot tell it from the guesser",
+            withExceptions = AssertionError.class)
+    void norFromAnyOther() {
+        expectItsOwnerToGetInBesideAGuesser(10);
+    }
+
+    private void expectItsOwnerToGetInBesideAGuesser(int sessionId) {
         List<Caller> guesses = new ArrayList<>();
-        Caller operator = null;
+        Caller owner = null;
         int answered = 0;
         for (int millis = 0; millis < 4_000; millis++) {
             guesses.removeIf(guess -> !guess.isOpen());
             for (; guesses.size() < 50; answered++) {
-                guesses.add(new Caller(HOME).logIn(OPERATOR, "guess" + answered));
+                guesses.add(new Caller(HOME).logIn(sessionId, "guess" + answered));
             }
-            operator = millis == 2_500 ? new Caller(HOME).logIn(OPERATOR, PASSWORD) : operator;
+            owner = millis == 2_500 ? new Caller(HOME).logIn(sessionId, PASSWORD) : owner;
             venue.run(1);
         }
 
-        assertThat(operator.isAccepted()).isTrue();
+        assertThat(owner.isAccepted()).isTrue();
         assertThat(answered).as("each socket waits out a second").isLessThanOrEqualTo(50 * 5);
     }
 

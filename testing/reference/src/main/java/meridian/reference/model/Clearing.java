@@ -68,7 +68,7 @@ final class Clearing {
         }
         String compId = compId(logon::senderCompId);
         if (compId == null || !(session.senderCompId.isEmpty() || session.senderCompId.equals(compId))) {
-            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, noticeFor(session, logon));
+            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, noticeFor(session, logon), 0);
             return;
         }
         if (logon.fixesCompId() == Flag.Yes) {
@@ -180,7 +180,7 @@ final class Clearing {
                 && logon.msgSeqNum() > session.received;
         if (compId == null || !(resumes || logon.resets() == Flag.Yes)) {
             venue.count(Case.FIX_LOGON_REFUSED);
-            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, noticeFor(session, logon));
+            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, noticeFor(session, logon), 0);
             return;
         }
         session.senderCompId = compId;
@@ -210,7 +210,7 @@ final class Clearing {
         } else {
             return false;
         }
-        outputs.clearingLogonAnswered(session, logon.token(), Flag.No, bar);
+        outputs.clearingLogonAnswered(session, logon.token(), Flag.No, bar, 0);
         return true;
     }
 
@@ -234,7 +234,12 @@ final class Clearing {
         if (session.resumeLimit != 0 || (isUnconfirmed && logon.resets() != Flag.Yes)) {
             outputs.clearingNumberReserved(session, 0);
         }
-        outputs.clearingLogonAnswered(session, logon.token(), Flag.Yes, noticeFor(session, logon));
+        long nowMillis = venue.nowNanos / 1_000_000;
+        long setBack = logon.sendingTime() > 0 && session.logonSendingTime > 0
+                ? (nowMillis - session.logonMillis) - (logon.sendingTime() - session.logonSendingTime)
+                : 0;
+        outputs.clearingLogonAnswered(session, logon.token(), Flag.Yes, noticeFor(session, logon), setBack);
+        session.logonMillis = nowMillis;
         session.logon = session.clearingMessages;
         session.logonSendingTime = logon.sendingTime();
         session.overtakenLag = 0;

@@ -154,7 +154,9 @@ final class FixRequests {
                 }
             }
         }
-        require(order.waits() || !rulesOut(0, 0) || reached, RejectReason.InvalidField);
+        require(
+                order.waits() || !rulesOut(0, 0) || (reached && (order.wasAStop || order.id < venue.versionChangedAt)),
+                RejectReason.InvalidField);
     }
 
     private boolean rulesOut(int term, int value) {

@@ -163,6 +163,7 @@ final class Governance {
             throw new IllegalStateException("record " + venue.sequence + " needs cluster version " + clusterVersion
                     + ", which the model lacks");
         }
+        venue.versionChangedAt = clusterVersion == venue.version ? venue.versionChangedAt : venue.sequence;
         venue.version = clusterVersion;
     }
 

@@ -21,6 +21,10 @@ final class Order {
     }
 
     final long id;
+
+    /** Whether it has waited, and been released. */
+    boolean wasAStop;
+
     final Account account;
     final Instrument instrument;
     final Position position;

@@ -507,7 +507,7 @@ final class Outputs {
         }
     }
 
-    void clearingLogonAnswered(Session session, long token, Flag accepted, LogonBar bar) {
+    void clearingLogonAnswered(Session session, long token, Flag accepted, LogonBar bar, long setBack) {
         tellEngine(
                 session,
                 new ClearingLogonAnsweredEncoder()
@@ -526,7 +526,8 @@ final class Outputs {
                         .accepted(accepted)
                         .senderCompId(session.senderCompId)
                         .origin(session.origin)
-                        .bar(bar));
+                        .bar(bar)
+                        .setBack(setBack));
     }
 
     void instrumentUpdate(Instrument instrument) {

@@ -64,6 +64,7 @@ final class Session {
     long firstLostReport;
     boolean toldOfLoss;
     long logonSendingTime;
+    long logonMillis;
     long overtakenLag;
 
     // Of a firm's first session.

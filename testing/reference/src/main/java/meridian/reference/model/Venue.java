@@ -58,6 +58,8 @@ final class Venue {
     /** 0 before the first timeline. */
     long timelineId;
 
+    long versionChangedAt;
+
     boolean isLaterTimeline;
 
     /** The book on which the present record is to end with a step, or null. */

@@ -1,0 +1,35 @@
+package meridian.core.state;
+
+import meridian.core.store.Column;
+import meridian.core.store.Layout;
+
+/** The open orders that were stops until they were released. FIX engines go on calling them that. */
+public final class ReleasedStops extends OrderAttribute {
+    private static final Layout LAYOUT = Layout.chained("releasedStop", 4);
+    private static final Column RELEASED = LAYOUT.unsigned("released", Layout.FLAG_BITS);
+    private static final Column ORDER_ROW = LAYOUT.derived("orderRow", Layout.ROW_BITS);
+
+    private final State state;
+
+    ReleasedStops(State state) {
+        super(state.store, state.orderAttributes, LAYOUT, ORDER_ROW);
+        this.state = state;
+        state.passing.add(this, RELEASED);
+    }
+
+    void add(Order order) {
+        if (state.version.active() >= 5 && order.mayRest()) {
+            set(attach(order), RELEASED, true);
+        }
+    }
+
+    /** One that is older than the active version may have been released under a version that kept no record. */
+    public boolean mayInclude(Order order) {
+        return order.has(this) || order.id() < state.version.changedAt();
+    }
+
+    /** For a change of version, which every open order is older than. */
+    public void clear() {
+        forEach(row -> detach(state.orders, orderRow(row)));
+    }
+}

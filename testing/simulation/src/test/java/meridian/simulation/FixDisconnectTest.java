@@ -1,0 +1,107 @@
+package meridian.simulation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.protocol.sbe.AmendSessionEncoder;
+import meridian.protocol.sbe.Flag;
+import meridian.simulator.Fabric;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quickfix.SystemTime;
+import quickfix.field.ClOrdID;
+import quickfix.field.MassCancelRequestType;
+import quickfix.field.TimeInForce;
+import quickfix.field.TransactTime;
+import quickfix.fix44.NewOrderSingle;
+import quickfix.fix44.OrderMassCancelRequest;
+
+/** What becomes of a resting order when its FIX connection ends. */
+class FixDisconnectTest {
+    /** It draws a cluster that has front ends for FIX. */
+    private static final long SEED = 2;
+
+    private final Venue venue = new Venue(SEED, Layout.COMPACT, Fabric.Tap.NONE, UnaryOperator.identity());
+    private final Simulation simulation = FixSheddingTest.open(venue);
+    private int sessionId = 30;
+
+    @AfterEach
+    void close() {
+        venue.close();
+    }
+
+    @Test
+    void aCancelIsCarriedOutThoughTheEngineHangsUpAtOnce() throws Exception {
+        setCancelOnDisconnect(Flag.No);
+        try (StockTrader trader = new StockTrader(venue, sessionId)) {
+            long withIt = placeAnOrder(trader);
+
+            Runnable resume = pauseItsFrontEnd(); // So that it reads both together.
+            trader.submit(new OrderMassCancelRequest(
+                    new ClOrdID("all"),
+                    new MassCancelRequestType(MassCancelRequestType.CANCEL_ALL_ORDERS),
+                    new TransactTime(SystemTime.getLocalDateTime())));
+            trader.disconnect();
+            venue.scheduler.runFor(MILLISECONDS.toNanos(50));
+            resume.run();
+            venue.scheduler.runFor(SECONDS.toNanos(2));
+
+            assertThat(openOrders()).isEqualTo(withIt - 1);
+        }
+    }
+
+    /** One of these has its desk in another process, which stays alive. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 31})
+    void cancelOnDisconnectActsInTimeIfTheFrontEndHangsAndNotBefore(int id) throws Exception {
+        sessionId = id;
+        setCancelOnDisconnect(Flag.Yes);
+        try (StockTrader trader = new StockTrader(venue, sessionId)) {
+            long withIt = placeAnOrder(trader);
+            long timeoutNanos = MILLISECONDS.toNanos(venue.cluster.get(Setting.GATEWAY_TIMEOUT_MS));
+            venue.scheduler.runFor(2 * timeoutNanos);
+            assertThat(trader.reports).hasSize(1);
+
+            pauseItsFrontEnd();
+            venue.scheduler.runFor(timeoutNanos + SECONDS.toNanos(1)); // The gauge is up to a second old.
+
+            assertThat(openOrders()).isEqualTo(withIt - 1);
+        }
+    }
+
+    private void setCancelOnDisconnect(Flag flag) {
+        venue.clients.operate(Messages.of(
+                new AmendSessionEncoder(),
+                session -> session.sessionId(sessionId).cancelOnDisconnect(flag).burst(1)));
+        simulation.await(venue.clients::whatTheyAwait);
+    }
+
+    /** Returns how many the venue then has. */
+    private long placeAnOrder(StockTrader trader) {
+        simulation.await(() -> Optional.of("no Logon").filter(why -> !trader.isLoggedOn()));
+        NewOrderSingle order = FixSheddingTest.order(0);
+        order.set(new TimeInForce(TimeInForce.GOOD_TILL_CANCEL));
+        trader.submit(order);
+        venue.scheduler.runFor(SECONDS.toNanos(2));
+        trader.isDone = true;
+        return openOrders();
+    }
+
+    private Runnable pauseItsFrontEnd() {
+        return venue.machines(node -> node.is(NodeRole.CLEARING))
+                .get(0)
+                .process()
+                .pause();
+    }
+
+    private long openOrders() {
+        return venue.machines(node -> node.is(NodeRole.DROPCOPY)).get(0).admin().number("open_orders");
+    }
+}
