@@ -16,7 +16,7 @@ Only links between nodes were held against the list of revoked keys. A link to a
 
 Whoever dials holds the server's key against the list before it sends anything, and again when the list changes. Commands, the console and the web server follow the file as nodes do (`ToolKeys`).
 
-Commands still read the admin port of a node whose key is revoked. They send it no secret, and `meridian status` must be able to show such a node while its key is being replaced.
+Admin ports were left out at first, which was [OP4](OP4-an-admin-port-with-a-revoked-key-was-believed.md).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # BK10: After a second loss, the documented way back was refused
 
-Status: open.
+Status: partly fixed.
 
 Found by: the outside test of backups.
 
@@ -16,8 +16,14 @@ Every blank name that asked for a response beyond the session's first loss was i
 
 A login that asked for exactly the response after any loss's last was let in. That also let in a client which had missed both losses and held just that many responses ([BC4](BC4-a-second-loss-hid-the-first.md)), so it was undone. The two send the same login.
 
-The client can ask for 0, or for the response after the number in the second notice.
+## Fix
+
+The manual's way back was the mistake, since a blank name throws away what tells those two clients apart. A client that keeps its old name, and asks for the response after the notice's number, is let in after any number of losses. The manual now says to do that.
+
+## Still open
+
+A client that goes on with a blank name is told once more. No rule can mend that, because it sends the very login that must be refused for BC4's sake. It can ask for 0, or for the response after the number in the second notice.
 
 ## Test
 
-`AfterAnOutageTest.itGoesOnWithABlankNameFromWhereEachLossHasLeftIt`, in `core/scenarios`, is expected to fail.
+In `core/scenarios`, `AfterAnOutageTest.aClientThatKeepsItsOldNameGoesOnFromWhereTheSecondLossHasLeftIt` holds the way back. `itGoesOnWithABlankNameFromWhereEachLossHasLeftIt` is expected to fail.

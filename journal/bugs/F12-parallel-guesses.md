@@ -27,6 +27,7 @@ Telling all front ends where she last logged in would only move the lockout to h
 A trader who cannot cancel is worse off than one whose password can be tried a thousand times a second: those that the commands make have 60 random bits. So the port again delays each wrong password by half a second, and judges all.
 
 The other ports had the same lockout, and commands ask for reference data before they halt a market. There an operator's login now waits for one second, and is then judged.
+So does any login from the address where its session last logged in at that port (`StrangersTest.norATraderFromAPortWhereItHasLoggedInFromThere`, which failed before).
 
 ## Test
 
@@ -35,7 +36,7 @@ The other ports had the same lockout, and commands ask for reference data before
 
 ## Cost
 
-At the ports for market data, queries and drop copy, somebody who guesses from a trader's or a firm's own address can keep its logins waiting. An operator's password can be tried there once a second on each connection.
+At the ports for market data, queries and FIX, an operator's password can be tried once a second on each connection. So can any other, from its owner's address.
 At the port for orders the replicas' own limit ([S5](S5-a-front-ends-key-ruled-the-venue.md)) has the owner wait behind the guesses from her address, 10 ms for each. By that reckoning, 200 sockets can cost her a `try_again`, where it took 512.
 A session that is newer than a lagging replica waits a second.
 
@@ -43,3 +44,5 @@ A session that is newer than a lagging replica waits a second.
 
 The port for orders delays each wrong password by half a second, but over parallel connections one address still has up to a thousand guesses a second answered at each desk, because a limit would let a guesser at the owner's address lock her out:
 `LoginTest.guessesMadeAtOnceAreAnsweredOneASecond`.
+
+At the other ports, a guesser at the owner's address can still keep her out of a front end that has not seen her log in from there: `StrangersTest.norFromAnyOther`. These two are the two sides of the choice above, and mending either opens the other.

@@ -1,6 +1,6 @@
 # O22: A short stall began a dead front end's three seconds again
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a model's test of the clients, on real processes.
 
@@ -32,3 +32,8 @@ On real processes the orders now went after 3.3 s, twice. The stall had lasted p
 ## Cost
 
 A live front end that alone has been unheard for 750 ms when an outage begins has its sessions logged out if the outage takes it past the 3 s. After a short election, the others may have only 1.4 s to be heard in, where they had up to 2.3 s.
+
+## Still open
+
+A front end that dies during a long outage keeps its orders for 3 s after it: `FrontEndFaultTest.andThoseOfOneThatDiesAsALongOutageBegins` is expected to fail. Up to that moment the sequence has the same records as in `butNotThoseOfOneThatIsSlowToFindTheNewLeader`, where the orders must stay. So no rule that goes by the sequence can pass both.
+A replica could go by its own link to that front end. But a front end has links to only two replicas, and a cut that causes the outage can break those too.

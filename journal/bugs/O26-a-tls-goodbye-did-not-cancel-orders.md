@@ -1,6 +1,6 @@
 # O26: Under TLS an orderly close did not cancel a session's orders
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a model's test of the clients, on real processes.
 
@@ -32,3 +32,4 @@ A paused connection can hold 2 MiB, and those of one thread 16 MiB.
 ## Limit
 
 A goodbye behind more than that is noticed only when it comes within reach, because nothing can overtake on a TCP connection. A new login ends the old connection at once.
+To find it sooner, a desk would have to hold whatever a client sends, or drop requests unread, and it promises neither to grow without bound nor to drop any. `NettyNetworkTest.aLogoutIsNoticedBehindAnyBacklog` is expected to fail.

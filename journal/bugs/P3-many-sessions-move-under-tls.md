@@ -53,7 +53,7 @@ had left out the library's limit of four handshakes at a time. The advice now ha
 
 ## What a review found
 
-- One stranger's address could displace a firm's standbys: 202 of 700 with scouts, and 303 with connections that said nothing. An unknown address with over 256 of either at a desk now makes way first (`evenBesideAFirmThatHasMore`, which failed before). Strangers with many addresses still can.
+- One stranger's address could displace a firm's standbys: 202 of 700 with scouts, and 303 with connections that said nothing. An unknown address with over 256 of either at a desk now makes way first (`evenBesideAFirmThatHasMore`, which failed before). Strangers with an address each could too, since the oldest went first. Of those the newest now makes way (`andSoDoesOneFromManyAddresses`, which failed before). So a flood turns out no standby that came before it, but strangers who came first keep their places against a trader whose address the port does not know.
 - A login on a standby whose front end has frozen or is cut off evicts nobody when that comes back, and doubles no request (`aLoginOnAStaleStandbyEvictsNobody`).
 - `bench --tls` had been given eight front ends instead of five, and 90 s to open standbys before trading. That made a fault test easier although it was not wrong, and is undone. The load still has twice the processes, for its open files, and the same threads.
 - Strangers held 16,000 standbys at one desk, on shared processors. When each sent 60 heartbeats in the same moment, the desk kept another scout waiting for 1.45 s, and for 0.29 s when all closed. That is one run of each, with no orders flowing, and leaves little of the 2 s. Without standbys a desk has 2,048 such connections at most.
@@ -66,4 +66,4 @@ A standby shows no password, so strangers can now hold a front end's free places
 ## Still open
 
 Under TLS, a crowd without standbys still waits its turn for handshakes, which takes over 2 s beyond some thousands, and `failover.toml` [still fails](../622-a-failover-under-tls.md). On full processors, opening the standbys has itself probably caused waits of 2.5 to 5 s with no fault, which is new. Subscribers have no standby, nor have clients other than the Java library,
-sessions for which there is no second place or whose place strangers have taken, and those that used or lost theirs in the last 20 s, or longer if thousands share a thread: `HandshakesTest.evenFromTheFrontEndThatItHasJustMovedTo` and `andSoDoesOneFromManyAddresses`.
+sessions for which there is no second place or whose place strangers have taken, and those that used or lost theirs in the last 20 s, or longer if thousands share a thread: `HandshakesTest.evenFromTheFrontEndThatItHasJustMovedTo` and `evenIfTheStandbyComesInTheMiddleOfIt`.

@@ -1,6 +1,6 @@
 # R3: A bit that flipped in a snapshotter's memory reached a client as a wrong fill
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a model's review of replicas and delivery, at c2afe8e.
 
@@ -59,3 +59,4 @@ loopback insists on one of them. A front end answers any other first packet with
 `PythonWireTest.aFillThatIsDamagedOnTheWayIsAskedForAgain` covers `trade.py`.
 
 What remains is a limit: a stock client on plain loopback, or behind a proxy that ends TLS, trusts that last hop.
+Such a client acts on each packet as it comes and ignores sums, so the only remedy would be to shut it out. `NettyNetworkTest.aStockClientOnLoopbackGetsNoPacketWithoutASum` is expected to fail.

@@ -36,6 +36,11 @@ public final class Guesses {
     private final Int2IntCounterMap checksBySession = new Int2IntCounterMap(0);
     private final Map<Attempt, Integer> checksByAttempt = new HashMap<>();
     private final IntHashSet operators = new IntHashSet();
+    private final HomeAddresses homes;
+
+    public Guesses(HomeAddresses homes) {
+        this.homes = homes;
+    }
 
     public synchronized boolean hasJustFailed(Attempt attempt, long nowNanos) {
         forget(failedAtNanos, nowNanos - PENALTY_NANOS);
@@ -44,11 +49,12 @@ public final class Guesses {
 
     /**
      * Whether a login that came at {@code sinceNanos} must wait for its address's penalty to end. A guesser there can renew that for
-     * ever, and nobody may lock an operator out, so hers wait for one second only.
+     * ever, so an operator's waits for one second only, and so does one from where its session last logged in.
      */
     public synchronized boolean mustWait(Attempt attempt, long sinceNanos, long nowNanos) {
         return hasJustFailed(attempt, nowNanos)
-                && (nowNanos - sinceNanos < PENALTY_NANOS || !operators.contains(attempt.sessionId()));
+                && (nowNanos - sinceNanos < PENALTY_NANOS
+                        || !(operators.contains(attempt.sessionId()) || homes.isHome(attempt)));
     }
 
     /** Returns whether the replicas may be asked now. If so, {@link #endCheck} must follow. */

@@ -17,6 +17,10 @@ public final class HomeAddresses {
         }
     }
 
+    synchronized boolean isHome(Guesses.Attempt attempt) {
+        return attempt.source().equals(bySession.get(attempt.sessionId()));
+    }
+
     public synchronized boolean isAnybodysHome(Object source) {
         return sessionsByAddress.containsKey(source);
     }

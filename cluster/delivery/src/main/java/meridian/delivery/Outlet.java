@@ -28,6 +28,8 @@ final class Outlet {
     /** For all of a role's links together. In a crash the assured room lasts for only a quarter of a second. */
     private static final int SHARED_QUEUED_BYTES = Miniature.size(128 << 20, 256 << 10);
 
+    private static final int BACKED_UP_BYTES = ASSURED_QUEUED_BYTES / 32;
+
     private static final long PROGRESS_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
     private static final int QUESTIONS_PER_CYCLE = 64;
 
@@ -125,6 +127,10 @@ final class Outlet {
             close();
         }
         return work;
+    }
+
+    boolean isBackedUp() {
+        return link.queuedBytes() > BACKED_UP_BYTES;
     }
 
     void forget(Question question) {

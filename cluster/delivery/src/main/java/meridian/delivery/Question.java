@@ -57,6 +57,11 @@ public final class Question {
         return outlet.awaits(this);
     }
 
+    /** Whether an answer that can wait should. It would hold up all of the front end's output, and a link that overflows is closed. */
+    public boolean isLinkBackedUp() {
+        return outlet.isBackedUp();
+    }
+
     /** Not to be called in the middle of a record's output. The answer must be certified, and under 16 MiB. */
     public void answer(DirectBuffer answer, int offset, int length) {
         outlet.answer(this, answer, offset, length);

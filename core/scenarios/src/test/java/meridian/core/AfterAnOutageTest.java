@@ -79,6 +79,30 @@ class AfterAnOutageTest {
                 .isEmpty();
     }
 
+    @Test
+    void aClientThatKeepsItsOldNameGoesOnFromWhereTheSecondLossHasLeftIt() {
+        tradeAndLose(7);
+        long second = tradeAndLose(8);
+        var history = exchange.core.control().responseHistory(alice.session());
+
+        assertThat(history.lostAfter(TimelineName.of(7), second + 5)).hasValue(second);
+        assertThat(history.lostAfter(TimelineName.of(7), second + 1)).isEmpty();
+    }
+
+    @Test
+    void oneWhoseOnlyLoginOfATimelineIsLostHearsWhatStandsAndADormantOneHearsNothing() {
+        send.startTimeline(6, TimelineCause.ColdStart);
+        long last = tradeAndLose(7);
+        for (int timeline = 8; timeline < 16; timeline++) {
+            send.startTimeline(timeline, TimelineCause.Restored);
+            var history = exchange.core.control().responseHistory(alice.session());
+
+            assertThat(history.lostAfter(TimelineName.of(timeline - 1), last + 5))
+                    .hasValue(last);
+            assertThat(history.lostAfter(TimelineName.of(6), last + 1)).isEmpty();
+        }
+    }
+
     /** Returns the last response that stands. */
     private long tradeAndLose(long timelineId) {
         send.login(alice.session());

@@ -48,6 +48,8 @@ final class FollowedAccounts {
     /** That is about 20 MB a second. */
     private static final long NANOS_PER_LARGE_ITEM = MICROSECONDS.toNanos(4);
 
+    private static final long LINK_REVIEW_NANOS = MILLISECONDS.toNanos(10);
+
     private static final class Asked {
         final Question question;
         final LoginClaim claim;
@@ -73,6 +75,8 @@ final class FollowedAccounts {
 
     private final Allowance largeAnswers;
     private final Queue<Asked> awaitingRoom = new ArrayDeque<>();
+    private final Queue<Asked> awaitingLink = new ArrayDeque<>();
+    private long linksReviewedNanos;
 
     /** Each that has ever waited, which is about the order in which they fall due. */
     private final Queue<Asked> timers = new ArrayDeque<>();
@@ -84,6 +88,7 @@ final class FollowedAccounts {
         this.frontEnds = frontEnds;
         allowance = new Allowance(BURST_NANOS, nowNanos());
         largeAnswers = new Allowance(BURST_NANOS, nowNanos());
+        linksReviewedNanos = nowNanos();
     }
 
     void onQuestion(Question question) {
@@ -99,6 +104,13 @@ final class FollowedAccounts {
     int poll(long nowNanos) {
         while (!timers.isEmpty() && nowNanos - timers.element().dueNanos >= 0) {
             wake(timers.remove());
+        }
+        if (!awaitingLink.isEmpty() && nowNanos - linksReviewedNanos >= LINK_REVIEW_NANOS) {
+            linksReviewedNanos = nowNanos;
+            for (int left = awaitingLink.size(); left > 0; left--) {
+                Asked asked = awaitingLink.remove();
+                (asked.question.isWanted() && asked.question.isLinkBackedUp() ? awaitingLink : line).add(asked);
+            }
         }
         if (!awaitingRoom.isEmpty() && largeAnswers.isLeft(nowNanos)) {
             line.add(awaitingRoom.remove());
@@ -137,6 +149,8 @@ final class FollowedAccounts {
             AccountResponses.refusal(AccountResponses.NO_ACCESS).answer(asked.question);
         } else if (asked.claim.firstResponse() > found.responses() && nowNanos() - asked.dueNanos < 0) {
             await(asked, found.sessionIds());
+        } else if (asked.question.isLinkBackedUp() && countFrom(asked.claim.firstResponse(), found) > 0) {
+            awaitingLink.add(asked);
         } else if (takeRoom(countFrom(asked.claim.firstResponse(), found))) {
             read(asked.claim.firstResponse(), found).answer(asked.question);
         } else {

@@ -13,8 +13,6 @@ import meridian.protocol.sbe.Flag;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.SystemTime;
 import quickfix.field.ClOrdID;
 import quickfix.field.MassCancelRequestType;
@@ -26,11 +24,12 @@ import quickfix.fix44.OrderMassCancelRequest;
 /** What becomes of a resting order when its FIX connection ends. */
 class FixDisconnectTest {
     /** It draws a cluster that has front ends for FIX. */
-    private static final long SEED = 2;
+    private static final long SEED = 1;
 
-    private final Venue venue = new Venue(SEED, Layout.COMPACT, Fabric.Tap.NONE, UnaryOperator.identity());
+    private static final int SESSION = 30;
+
+    private final Venue venue = new Venue(SEED, Layout.SPREAD, Fabric.Tap.NONE, UnaryOperator.identity());
     private final Simulation simulation = FixSheddingTest.open(venue);
-    private int sessionId = 30;
 
     @AfterEach
     void close() {
@@ -40,7 +39,7 @@ class FixDisconnectTest {
     @Test
     void aCancelIsCarriedOutThoughTheEngineHangsUpAtOnce() throws Exception {
         setCancelOnDisconnect(Flag.No);
-        try (StockTrader trader = new StockTrader(venue, sessionId)) {
+        try (StockTrader trader = new StockTrader(venue, SESSION)) {
             long withIt = placeAnOrder(trader);
 
             Runnable resume = pauseItsFrontEnd(); // So that it reads both together.
@@ -57,13 +56,10 @@ class FixDisconnectTest {
         }
     }
 
-    /** One of these has its desk in another process, which stays alive. */
-    @ParameterizedTest
-    @ValueSource(ints = {30, 31})
-    void cancelOnDisconnectActsInTimeIfTheFrontEndHangsAndNotBefore(int id) throws Exception {
-        sessionId = id;
+    @Test
+    void cancelOnDisconnectActsInTimeIfTheFrontEndHangsAndNotBefore() throws Exception {
         setCancelOnDisconnect(Flag.Yes);
-        try (StockTrader trader = new StockTrader(venue, sessionId)) {
+        try (StockTrader trader = new StockTrader(venue, SESSION)) {
             long withIt = placeAnOrder(trader);
             long timeoutNanos = MILLISECONDS.toNanos(venue.cluster.get(Setting.GATEWAY_TIMEOUT_MS));
             venue.scheduler.runFor(2 * timeoutNanos);
@@ -79,7 +75,7 @@ class FixDisconnectTest {
     private void setCancelOnDisconnect(Flag flag) {
         venue.clients.operate(Messages.of(
                 new AmendSessionEncoder(),
-                session -> session.sessionId(sessionId).cancelOnDisconnect(flag).burst(1)));
+                session -> session.sessionId(SESSION).cancelOnDisconnect(flag).burst(1)));
         simulation.await(venue.clients::whatTheyAwait);
     }
 

@@ -104,4 +104,9 @@ public final class SimulatedNetwork implements Network {
         fabric.listeners(listener.address()).removeIf(other -> other == listener);
         listener.backlog().forEach(SimulatedLink::shut);
     }
+
+    /** What the fullest of its links has yet to send. */
+    public long mostQueuedBytes() {
+        return links.stream().mapToLong(SimulatedLink::queuedBytes).max().orElse(0);
+    }
 }

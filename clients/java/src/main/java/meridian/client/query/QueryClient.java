@@ -276,7 +276,7 @@ public final class QueryClient extends SoupReplicaConnection {
 
     /** A new timeline may lack the record, and would then not be asked again until it had grown as long as the lost one. */
     private long floor() {
-        boolean isNewTimeline = !answeredTimelines.isEmpty() && !answeredTimelines.contains(connectedTimeline());
+        boolean isNewTimeline = !answeredTimelines.contains(connectedTimeline());
         return isNewTimeline && clock.nanoTime() - calledNanos > SURELY_REFLECTED_NANOS ? 0 : minSequence;
     }
 

@@ -11,6 +11,8 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -24,6 +26,7 @@ import meridian.platform.Keys;
 import meridian.platform.NodeConfig;
 import meridian.platform.net.ClusterTls;
 import meridian.platform.net.NodeKeys;
+import meridian.platform.net.Tls;
 
 /** Talks to nodes' admin ports. Calls block, and any number of threads may share one client. */
 public final class AdminClient {
@@ -40,6 +43,7 @@ public final class AdminClient {
     /** Null without keys. */
     private final Supplier<SSLSocketFactory> tls;
 
+    private final Tls revocations;
     private final Optional<String> missingKey;
 
     /** The node has answered that it will not. After any other failure, what it did is not known. */
@@ -61,12 +65,14 @@ public final class AdminClient {
                         present -> ClusterTls.forAdminClient(present, operator).getSocketFactory())
                 .orElse(null);
         tls = sockets == null ? null : () -> sockets;
+        revocations = keys.map(ClusterTls::forClient).orElse(Tls.NONE);
         missingKey = keys.flatMap(AdminClient::missingKey);
     }
 
     /** In a node's name, which can only read. */
     public AdminClient(NodeKeys own) {
         tls = own::forOthersAdminPorts;
+        revocations = own.tls();
         missingKey = Optional.empty();
     }
 
@@ -151,6 +157,9 @@ public final class AdminClient {
                 connection.setDoOutput(true);
                 connection.setFixedLengthStreamingMode(0);
             }
+            if (connection instanceof HttpsURLConnection secure) {
+                requireUnrevoked(secure);
+            }
             if (connection.getResponseCode() == HttpURLConnection.HTTP_OK) {
                 return connection.getInputStream().readAllBytes();
             }
@@ -168,6 +177,16 @@ public final class AdminClient {
             throw new IOException(node.name() + ": " + e.getMessage(), e);
         } finally {
             connection.disconnect();
+        }
+    }
+
+    /** Whoever has stolen a key could otherwise report any state, and claim to have carried out any action. */
+    private void requireUnrevoked(HttpsURLConnection connection) throws IOException {
+        connection.connect();
+        try {
+            revocations.requireUnrevoked((X509Certificate) connection.getServerCertificates()[0]);
+        } catch (CertificateException e) {
+            throw new SSLHandshakeException(e.getMessage());
         }
     }
 

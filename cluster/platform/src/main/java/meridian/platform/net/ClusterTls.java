@@ -18,7 +18,11 @@ public final class ClusterTls {
     private ClusterTls() {}
 
     public static Tls forClient(ClusterConfig cluster) {
-        return cluster.keys().map(keys -> new Tls(new ToolKeys(keys))).orElse(Tls.NONE);
+        return cluster.keys().map(ClusterTls::forClient).orElse(Tls.NONE);
+    }
+
+    public static Tls forClient(Keys keys) {
+        return new Tls(new ToolKeys(keys));
     }
 
     /** For a tool that borrows a node's key. It has that node's rights, and does not follow the files. */

@@ -16,6 +16,7 @@ public final class Groups<K, T> {
     private final Map<K, TreeMap<Long, T>> groups = new LinkedHashMap<>();
 
     private final Map<T, Long> arrivals = new HashMap<>();
+    private final TreeMap<Long, T> byArrival = new TreeMap<>();
     private final TreeMap<Integer, Set<K>> keysBySize = new TreeMap<>();
     private long lastArrival;
 
@@ -28,6 +29,7 @@ public final class Groups<K, T> {
         TreeMap<Long, T> group = groups.computeIfAbsent(key, absent -> new TreeMap<>());
         arrivals.put(member, ++lastArrival);
         group.put(lastArrival, member);
+        byArrival.put(lastArrival, member);
         onResized(key, group.size() - 1, group.size());
     }
 
@@ -39,6 +41,7 @@ public final class Groups<K, T> {
             return false;
         }
         arrivals.remove(member);
+        byArrival.remove(arrival);
         onResized(key, group.size() + 1, group.size());
         if (group.isEmpty()) {
             groups.remove(key);
@@ -61,6 +64,11 @@ public final class Groups<K, T> {
     public T oldestOfLargest() {
         K largest = keysBySize.lastEntry().getValue().iterator().next();
         return groups.get(largest).firstEntry().getValue();
+    }
+
+    /** There must be one. */
+    T newest() {
+        return byArrival.lastEntry().getValue();
     }
 
     /**

@@ -10,14 +10,19 @@ final class HandshakeThreads {
 
     private final int maxThreads;
     private final Groups<Object, Runnable> waiting = new Groups<>();
+
+    /** These have every other turn, however many addresses a flood has. */
+    private final Groups<Object, Runnable> known = new Groups<>();
+
+    private boolean isTurnOfKnown;
     private int threads;
 
     HandshakeThreads(int maxThreads) {
         this.maxThreads = maxThreads;
     }
 
-    synchronized void submit(Object caller, Runnable task) {
-        waiting.add(caller, task);
+    synchronized void submit(Object caller, boolean isKnown, Runnable task) {
+        (isKnown ? known : waiting).add(caller, task);
         if (threads < maxThreads) {
             threads++;
             THREADS.execute(this::work);
@@ -26,6 +31,7 @@ final class HandshakeThreads {
 
     synchronized void cancel(Object caller, Runnable task) {
         waiting.remove(caller, task);
+        known.remove(caller, task);
     }
 
     private void work() {
@@ -35,7 +41,8 @@ final class HandshakeThreads {
     }
 
     private synchronized Runnable next() {
-        Runnable task = waiting.takeInTurn();
+        isTurnOfKnown = known.size() > 0 && (!isTurnOfKnown || waiting.size() == 0);
+        Runnable task = (isTurnOfKnown ? known : waiting).takeInTurn();
         if (task == null) {
             threads--;
         }

@@ -35,6 +35,7 @@ public final class Newcomers {
     private final IntSupplier maxPlaces;
     private final boolean waitsForHandshakes;
     private final HandshakeThreads handshakes;
+    private final Predicate<Object> isKnown;
     private final WaitingRoom<Group, Place> places;
 
     Newcomers(EventExecutor loop, int maxPlaces, HandshakeThreads handshakes) {
@@ -49,6 +50,7 @@ public final class Newcomers {
             boolean waitsForHandshakes,
             Predicate<Object> isKnown) {
         places = new WaitingRoom<>(group -> isKnown.test(group.source()));
+        this.isKnown = isKnown;
         this.loop = loop;
         this.waitsForHandshakes = waitsForHandshakes;
         this.maxPlaces = maxPlaces;
@@ -129,7 +131,7 @@ public final class Newcomers {
         /** Returns what withdraws the task, if it has not begun. */
         Runnable submit(Runnable handshakeTask) {
             Group caller = group;
-            handshakes.submit(caller, handshakeTask);
+            handshakes.submit(caller, isKnown.test(caller.source()), handshakeTask);
             return () -> handshakes.cancel(caller, handshakeTask);
         }
     }

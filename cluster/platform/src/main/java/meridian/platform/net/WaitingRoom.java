@@ -33,6 +33,11 @@ public final class WaitingRoom<K, T> {
         return (unknown.size() >= known.size() ? unknown : known).oldestOfLargest();
     }
 
+    /** The same for connections that are meant to stay. Of strangers with one each the newest goes, or a flood would turn them all out. */
+    public T leastEstablished() {
+        return unknown.size() >= known.size() && unknown.sizeOfLargest() == 1 ? unknown.newest() : oldestOfLargest();
+    }
+
     /** Of an address that is not known and has more than so many. Null if there is none. */
     public T oldestOfFlood(int most) {
         return unknown.sizeOfLargest() > most ? unknown.oldestOfLargest() : null;

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 @ParameterizedClass
@@ -212,6 +213,20 @@ class NettyNetworkTest {
         assertThat(trader.heard).doesNotContain("704");
     }
 
+    /** The client stands for a proxy, which passes the bytes on to a stock client. */
+    @Test
+    @ExpectedToFail(
+            value = "R3: on plain loopback a stock client gets nothing by which to notice damage",
+            withExceptions = AssertionError.class)
+    void aStockClientOnLoopbackGetsNoPacketWithoutASum() {
+        connect(Wire.SOUP, Wire.RAW);
+        server.say("700");
+        server.link.close();
+
+        pollUntil(() -> client.heard.contains("close"));
+        assertThat(String.join("", client.heard)).matches(heard -> !heard.contains("700") || heard.contains("sum="));
+    }
+
     @Test
     void aClientOnAnotherMachineThatSendsNoSumsIsToldWhyItIsRefused() {
         beOnTwoMachines(Tls.INSECURE);
@@ -356,6 +371,19 @@ class NettyNetworkTest {
         client.say("\10\0" + "x".repeat(2_048), "\10\1");
         pollUntil(() -> client.heard.contains("close"));
         assertThat(server.heard).containsExactly("open", "x".repeat(2_048), "close");
+    }
+
+    @Test
+    @ExpectedToFail(value = "O26: a paused link is read only 2 MiB ahead", withExceptions = AssertionError.class)
+    void aLogoutIsNoticedBehindAnyBacklog() {
+        connect(Wire.SOUP, Wire.SOUP);
+        server.link.pauseReading(true);
+
+        client.say(Collections.nCopies(4_000, "U".repeat(1_000)).toArray(String[]::new));
+        client.say("O");
+        pollForAWhile();
+
+        assertThat(server.link.isEnding()).isTrue();
     }
 
     @Test

@@ -16,12 +16,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import meridian.platform.net.Newcomers.Place;
 import meridian.platform.net.Newcomers.Stage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class NewcomersTest {
@@ -106,13 +108,30 @@ class NewcomersTest {
 
     @Test
     void aHandshakeDoesNotWaitBehindAFloodOfThem() throws InterruptedException {
+        assertThat(handshakesAheadOfAPeer(count -> "flood", false)).isOne();
+    }
+
+    @Test
+    void norDoesAKnownClientsBehindAFloodFromManyAddresses() throws InterruptedException {
+        assertThat(handshakesAheadOfAPeer(count -> "stranger " + count, true)).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "X33: before its handshake, only the address tells a client from a flood",
+            withExceptions = AssertionError.class)
+    void norDoesANewClients() throws InterruptedException {
+        assertThat(handshakesAheadOfAPeer(count -> "stranger " + count, false)).isLessThanOrEqualTo(1);
+    }
+
+    private int handshakesAheadOfAPeer(IntFunction<String> flood, boolean isKnown) throws InterruptedException {
         HandshakeThreads threads = new HandshakeThreads(1);
         Semaphore allHaveCome = new Semaphore(0);
         CountDownLatch done = new CountDownLatch(101);
-        threads.submit("first", allHaveCome::acquireUninterruptibly);
+        threads.submit("first", false, allHaveCome::acquireUninterruptibly);
         for (int count = 0; count < 101; count++) {
-            String caller = count == 50 ? "peer" : "flood";
-            threads.submit(caller, () -> {
+            String caller = count == 50 ? "peer" : flood.apply(count);
+            threads.submit(caller, isKnown && count == 50, () -> {
                 heard.add(caller);
                 done.countDown();
             });
@@ -120,7 +139,7 @@ class NewcomersTest {
         allHaveCome.release();
         done.await();
 
-        assertThat(heard.indexOf("peer")).isOne();
+        return heard.indexOf("peer");
     }
 
     @Test

@@ -309,6 +309,8 @@ public final class Members {
             if (logins.firstSent(id) != StreamHistory.NOTHING_SENT) {
                 responseEnds.record(id, session.lastResponseNumber());
                 logins.setFirstSent(id, StreamHistory.NOTHING_SENT);
+            } else if (followsALoss && version.active() >= 5 && session.lastResponseNumber() > 0) {
+                responseEnds.recordInCase(id, session.lastResponseNumber()); // Its login may be among what was lost.
             }
         });
     }

@@ -37,8 +37,17 @@ public final class StreamEnds extends DenseTable {
 
     /** For the timeline that has just ended. The oldest end is forgotten. */
     public void record(int key, long lastNumber) {
+        put(insert(key), MOST_ENDS - 1, lastNumber);
+    }
+
+    /** For one in which nothing may have been sent. It replaces another such end, so that these do not push out a dormant client's. */
+    public void recordInCase(int key, long lastNumber) {
         int row = insert(key);
-        for (int place = MOST_ENDS - 1; place > 0; place--) {
+        put(row, get(row, lastNumbers[0]) == get(row, lastNumbers[1]) ? 0 : MOST_ENDS - 1, lastNumber);
+    }
+
+    private void put(int row, int forgottenPlace, long lastNumber) {
+        for (int place = forgottenPlace; place > 0; place--) {
             set(row, successors[place], get(row, successors[place - 1]));
             set(row, lastNumbers[place], get(row, lastNumbers[place - 1]));
         }

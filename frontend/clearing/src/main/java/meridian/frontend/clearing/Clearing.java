@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import meridian.client.SessionConfig;
 import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
@@ -22,6 +23,7 @@ import meridian.platform.Admin;
 import meridian.platform.Allowance;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
+import meridian.platform.Setting;
 import meridian.platform.net.Link;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
@@ -70,6 +72,7 @@ public final class Clearing extends FrontEnd {
             new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + ClearingLogonEncoder.BLOCK_LENGTH]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final List<Engine> allEngines = new ArrayList<>();
+    private final List<LongPredicate> finishing = new ArrayList<>();
     private final Admin admin;
     private final AtomicLong reportsRejected = new AtomicLong();
     private final AtomicLong firmsAhead = new AtomicLong();
@@ -143,7 +146,13 @@ public final class Clearing extends FrontEnd {
             ticketsRenewedNanos = nowNanos;
             allEngines.forEach(engine -> engine.renewTicket(replicas()));
         }
+        finishing.removeIf(isDone -> isDone.test(nowNanos));
         return ingress.poll(nowNanos);
+    }
+
+    @Override
+    protected boolean hasWorkLeft() {
+        return !finishing.isEmpty();
     }
 
     @Override
@@ -251,6 +260,16 @@ public final class Clearing extends FrontEnd {
     Session openOrderSession(LoginClaim claim, SessionListener listener) {
         List<InetSocketAddress> desks = node.cluster().serviceAddresses(NodeRole.ORDERS);
         return new Session(network, clock(), new SessionConfig(desks, claim.sessionId(), claim.password()), listener);
+    }
+
+    /** If this process hangs, cancel-on-disconnect must act as soon as it does for a front end for orders. That leaves time to sequence it. */
+    long silenceLimitMillis() {
+        return node.cluster().get(Setting.GATEWAY_TIMEOUT_MS) * 9 / 10;
+    }
+
+    /** For work that outlives its connection. It is given the time in each cycle. */
+    void pollUntilDone(LongPredicate isDone) {
+        finishing.add(isDone);
     }
 
     boolean takesOrders() {

@@ -122,6 +122,12 @@ final class FixConnection extends ClientConnection {
     }
 
     @Override
+    protected boolean replacesAnother() {
+        return !logon.isForRecovery()
+                && clearing.engine(claim().sessionId()).connections.size() == 1;
+    }
+
+    @Override
     protected boolean isBacklogged() {
         return session != null && session.isBacklogged();
     }

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
 import meridian.delivery.LoginClaim;
@@ -15,6 +16,7 @@ import meridian.protocol.fix.FixFormatException;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
+import meridian.protocol.soup.Notice;
 import org.agrona.DirectBuffer;
 
 /**
@@ -25,6 +27,12 @@ final class OrderFlow implements SessionListener {
 
     /** Longer than a failover. The engine gets heartbeats meanwhile, and would never look for a better front end by itself. */
     private static final long LOGIN_PATIENCE_NANOS = SECONDS.toNanos(4);
+
+    /** For a cancel whose engine has gone. An order before it has passed its deadline by then. */
+    private static final long LAST_CANCEL_NANOS = SECONDS.toNanos(4);
+
+    /** After such a stall of this thread, the engine may have moved. */
+    private static final long STALL_NANOS = SECONDS.toNanos(1);
 
     private final FixConnection connection;
     private final Clearing clearing;
@@ -55,6 +63,13 @@ final class OrderFlow implements SessionListener {
     private boolean isEvicted;
     private long evictedNanos;
     private String failure;
+    private boolean cancelsOnDisconnect;
+    private long polledNanos;
+
+    /** Whether it has outlived its connection. */
+    private boolean isFinishing;
+
+    private long finishingSinceNanos;
 
     OrderFlow(FixConnection connection, Clearing clearing, LoginClaim claim, InboundNumbers inbound) {
         this.connection = connection;
@@ -118,8 +133,12 @@ final class OrderFlow implements SessionListener {
     int poll(long logon, FixSession engine, long nowNanos) {
         if (session == null) {
             open();
-            loggedInNanos = nowNanos;
+            polledNanos = loggedInNanos = nowNanos;
         }
+        if (nowNanos - polledNanos > STALL_NANOS) {
+            onEvicted();
+        }
+        polledNanos = nowNanos;
         isEvicted = isEvicted && !clearing.isUpToDateAsOf(evictedNanos);
         loggedInNanos = isLoggedIn ? nowNanos : loggedInNanos;
         if (nowNanos - loggedInNanos > LOGIN_PATIENCE_NANOS) {
@@ -134,6 +153,32 @@ final class OrderFlow implements SessionListener {
                     request.msgSeqNum, new FixFormatException(RejectReason.RejectedByOperator.name())));
         }
         clearing.listings().refreshTo(nowNanos - SECONDS.toNanos(1));
+        return passOn(logon, nowNanos);
+    }
+
+    /** An engine may hang up straight after a cancel. Returns whether there is one to {@linkplain #finish pass on} still. */
+    boolean outliveConnection() {
+        finishingSinceNanos = clearing.clock().nanoTime();
+        isFinishing = session != null
+                && !cancelsOnDisconnect
+                && Stream.concat(unanswered.stream(), unsent.stream()).anyMatch(TraderRequest::isCancel);
+        return isFinishing;
+    }
+
+    /** Returns whether it has closed. */
+    boolean finish(long logon, long nowNanos) {
+        passOn(logon, nowNanos);
+        boolean isOver = answered == released
+                || failure != null
+                || cancelsOnDisconnect
+                || nowNanos - finishingSinceNanos > LAST_CANCEL_NANOS;
+        if (isOver) {
+            close();
+        }
+        return isOver;
+    }
+
+    private int passOn(long logon, long nowNanos) {
         int sent = 0;
         for (;
                 !unsent.isEmpty()
@@ -180,7 +225,16 @@ final class OrderFlow implements SessionListener {
     @Override
     public void onReady(InetSocketAddress desk) {
         isLoggedIn = true;
+        session.limitSilence(clearing.silenceLimitMillis());
+        session.askWhetherItMayMove();
         connection.serveSoon();
+    }
+
+    @Override
+    public void onNotice(Notice notice) {
+        if (notice.code() == Notice.Code.MAY_MOVE) {
+            cancelsOnDisconnect = notice.number() == 0;
+        }
     }
 
     @Override
@@ -198,7 +252,7 @@ final class OrderFlow implements SessionListener {
 
     @Override
     public boolean mayLogIn() {
-        return !isEvicted;
+        return !isEvicted && !isFinishing && clearing.clock().nanoTime() - polledNanos <= STALL_NANOS;
     }
 
     @Override

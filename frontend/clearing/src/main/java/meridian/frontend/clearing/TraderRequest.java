@@ -89,6 +89,10 @@ final class TraderRequest {
         };
     }
 
+    boolean isCancel() {
+        return kind == FixRequestKind.Cancel || kind == FixRequestKind.MassCancel;
+    }
+
     static void require(boolean holds, int tag) {
         if (!holds) {
             throw unusable(tag);

@@ -31,6 +31,7 @@ final class TradingSession extends SequencedSession {
     private final EngineClock engineClock;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private boolean isEnding;
+    private boolean hasStopped;
     private long received;
     private long progressNanos;
     private long backloggedNanos;
@@ -157,7 +158,15 @@ final class TradingSession extends SequencedSession {
         isEnding = true;
         clearing.requestRoom().countKept(-waiting.size());
         waiting.clear();
-        orders.close();
+        if (hasStopped) {
+            return;
+        }
+        hasStopped = true;
+        if (orders.outliveConnection()) {
+            clearing.pollUntilDone(nowNanos -> orders.finish(reports.answer().number(), nowNanos));
+        } else {
+            orders.close();
+        }
     }
 
     private void watchNumbers(long nowNanos) {

@@ -95,6 +95,11 @@ public abstract class ClientConnection {
     /** In place of {@link #serve}, while a login is being checked. */
     protected void awaitVerdict(long nowNanos) {}
 
+    /** Whether its login will end the only other connection of its kind that its session has here. */
+    protected boolean replacesAnother() {
+        return false;
+    }
+
     /** Whether so many requests wait that no more are to be read. */
     protected boolean isBacklogged() {
         return false;
@@ -205,7 +210,7 @@ public abstract class ClientConnection {
 
     /** Counts this connection against the limits, once it has been admitted. Returns why it cannot, or null. */
     protected final String takePlace() {
-        String whyNot = frontEnd.port.takePlace(login.claim.sessionId(), login.verdict());
+        String whyNot = frontEnd.port.takePlace(login.claim.sessionId(), login.verdict(), replacesAnother());
         placed = whyNot == null;
         if (placed) {
             frontEnd.connections.removeStranger(this);

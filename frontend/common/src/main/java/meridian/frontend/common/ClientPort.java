@@ -21,8 +21,8 @@ public final class ClientPort {
     final NodeRole role;
     final Wire wire;
     final DeliveryStatus delivery;
-    final Guesses guesses = new Guesses();
     final HomeAddresses homes = new HomeAddresses();
+    final Guesses guesses = new Guesses(homes);
 
     private final int maxClients;
     private final int maxPerAccount;
@@ -50,9 +50,13 @@ public final class ClientPort {
         return threads.size() - 1;
     }
 
-    /** Counts one more connection of the session's account. Returns why it cannot, or null. */
-    synchronized String takePlace(int sessionId, LoginVerdict session) {
-        if (placesByOwner.get(owner(sessionId, session)) == maxPerAccount) {
+    /**
+     * Counts one more connection of the session's account. Returns why it cannot, or null.
+     *
+     * @param replaces whether it is about to end one that has a place, and may have died unnoticed
+     */
+    synchronized String takePlace(int sessionId, LoginVerdict session, boolean replaces) {
+        if (!replaces && placesByOwner.get(owner(sessionId, session)) >= maxPerAccount) {
             return (session.kind() == SessionKind.Trader ? "this account has " : "this session has ") + maxPerAccount
                     + " connections here already";
         }

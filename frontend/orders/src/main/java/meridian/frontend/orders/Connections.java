@@ -158,7 +158,7 @@ final class Connections {
     private Connection leastWanted() {
         Connection flooding = standbys.oldestOfFlood(FLOOD);
         flooding = flooding != null ? flooding : anonymous.oldestOfFlood(FLOOD);
-        return flooding != null ? flooding : standbys.oldestOfLargest();
+        return flooding != null ? flooding : standbys.leastEstablished();
     }
 
     private void makeRoomForAStranger() {

@@ -48,8 +48,8 @@ final class Reception {
     private final List<DeskStatus> statuses = new CopyOnWriteArrayList<>();
     private final List<OutcomeTimer> timers = new CopyOnWriteArrayList<>();
     private final DeliveryStatus delivery;
-    private final Guesses guesses = new Guesses();
     private final HomeAddresses homes = new HomeAddresses();
+    private final Guesses guesses = new Guesses(homes);
 
     Reception(Node node, DeliveryStatus delivery) {
         this.delivery = delivery;

@@ -157,10 +157,11 @@ class FollowingTest {
 
         venue.frontEnd(1).frozen = venue.frontEnd(2).frozen = true;
         venue.runMillis(550);
-        venue.frontEnd(1).frozen = venue.frontEnd(2).frozen = false;
-        venue.runMillis(30);
 
-        assertThat(readers).filteredOn(reader -> !reader.heard.isEmpty()).size().isBetween(1, 8);
+        assertThat(venue.replicas())
+                .allSatisfy(
+                        replica -> assertThat(replica.network.mostQueuedBytes()).isLessThan(3 << 20));
+        venue.frontEnd(1).frozen = venue.frontEnd(2).frozen = false;
         venue.runMillis(3_000);
         assertThat(readers).allMatch(reader -> reader.of(ALICE).size() >= 10_000);
     }

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FrontEndFaultTest {
     private final SteppedVenue venue = new SteppedVenue();
@@ -327,6 +328,14 @@ class FrontEndFaultTest {
         venue.runMillis(goneMillis - beginsMillis - outageMillis);
 
         assertThat(openOrders()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "O22: a front end that dies in an outage looks like one that is slow to find the leader",
+            withExceptions = AssertionError.class)
+    void andThoseOfOneThatDiesAsALongOutageBegins() {
+        andThoseOfOneThatHadDiedBeforeAnOutage(0, 8_000, 8_500);
     }
 
     @Test

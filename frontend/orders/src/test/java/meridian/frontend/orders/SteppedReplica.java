@@ -29,6 +29,7 @@ import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
 import meridian.replica.output.AccessWarnings;
 import meridian.simulator.Host;
+import meridian.simulator.SimulatedNetwork;
 import meridian.stream.ingress.Ingress;
 import org.agrona.DirectBuffer;
 
@@ -61,7 +62,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     /** Those in which it applied all that it could. */
     long busyCycles;
 
-    private final Network network;
+    final SimulatedNetwork network;
     private final Ingress ingress;
     private final Core core = new Core(this::onOutput);
     private final Map<Integer, List<DirectBuffer>> responses = new HashMap<>();

@@ -14,6 +14,8 @@ import java.io.File;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
@@ -64,6 +66,11 @@ public final class Tls {
     }
 
     /** The same object until the keys change. Null without TLS. */
+    /** Does nothing unless these keys come with a list of revoked ones. */
+    public void requireUnrevoked(X509Certificate server) throws CertificateException {
+        trust().requireUnrevoked(server);
+    }
+
     Trust trust() {
         return trust.get();
     }

@@ -24,6 +24,10 @@ class LostHistoryTest extends DropCopyScene {
 
     private static final String REPEATED_NOTICE = TRADERS_NOTICE.replace(", and then log on again", "");
 
+    LostHistoryTest() {
+        venue.deadDesks = 1;
+    }
+
     @BeforeEach
     void startATimeline() {
         venue.startTimelineWithPrice(0x7700_0000_00ABL << 8);

@@ -89,6 +89,9 @@ final class ScriptedVenue implements Clock, Network {
     /** As if each clearing session had had so many messages before its first. */
     long earlierClearingMessages;
 
+    /** Front ends for orders that never run. A trader's FIX connection waits for them for 4 s, and without any is ended at once. */
+    int deadDesks;
+
     int clientDials;
 
     private final Network sockets = new NettyNetwork();
@@ -126,7 +129,8 @@ final class ScriptedVenue implements Clock, Network {
         ClusterConfig cluster = new ClusterLayout(Path.of("unused"))
                 .nodes(role, 2)
                 .nodes(front, 2)
-                .nodes(NodeRole.ORDERS, 1) // It never runs, but a trader's FIX connection waits for it for 4 s.
+                .nodes(NodeRole.GATEWAY, deadDesks)
+                .nodes(NodeRole.ORDERS, deadDesks)
                 .build();
         cluster.nodes(role).forEach(node -> replicas.add(new ScriptedReplica(this, cluster, node, factories.get())));
         cluster.nodes(front).forEach(node -> frontEnds.add(new ScriptedFrontEnd(this, cluster, node)));
