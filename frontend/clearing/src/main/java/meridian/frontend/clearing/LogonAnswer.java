@@ -18,7 +18,8 @@ record LogonAnswer(
         long resumeLimit,
         long reportsKept,
         long origin,
-        LogonBar bar) {
+        LogonBar bar,
+        long setBackMillis) {
     static final String REPLACED = "the session has logged on through another connection";
 
     /** Null if the message is of another kind. */
@@ -37,12 +38,17 @@ record LogonAnswer(
                 answer.resumeLimit(),
                 answer.reportsKept(),
                 Math.max(0, answer.origin()),
-                answer.bar());
+                answer.bar(),
+                Math.max(0, answer.setBack()));
     }
 
     String noticeOfLoss() {
         return "the venue may have lost history. It has this session's earlier reports only through number "
-                + reportsKept + ": void any later ones, whose numbers are used again, and then log on again";
+                + reportsKept + ": void any later ones, whose numbers are used again";
+    }
+
+    String refusalForLoss() {
+        return noticeOfLoss() + ", and then log on again";
     }
 
     /** Tells the engine why its Logon was not accepted. */
@@ -51,8 +57,11 @@ record LogonAnswer(
             connection.refuseAccess(Tag.PASSWORD, "the password has been changed, or the session disabled");
         } else if (bar == LogonBar.Superseded) {
             connection.refuse(REPLACED);
+        } else if (bar == LogonBar.Overtaken) {
+            connection.refuse(
+                    "a Logon with a later SendingTime has been accepted: if your clock has been set back, log on again");
         } else if (bar == LogonBar.HistoryLost) {
-            connection.refuse(noticeOfLoss());
+            connection.refuse(refusalForLoss());
         } else if (senderCompId.equals(logon.compId())) {
             connection.refuse("MsgSeqNum too low, expecting " + (received + 1) + " but received " + logon.msgSeqNum()
                     + ": if your numbers are lost, log on with ResetSeqNumFlag");
