@@ -189,6 +189,7 @@ class PoisonedRecordTest {
 
     private long awaitHaltAfter(long sequence) {
         return Await.found("every replica to halt", PATIENCE, "some have not", () -> {
+if (System.nanoTime()/1000000000%15==0) System.out.println("DBG "+sequence+meridian("status"));
             List<Long> halts = cluster.cluster().statuses(cluster.config().replicas()).stream()
                     .map(status -> status.text("objection_to_rejecting").contains("still reading")
                             ? 0

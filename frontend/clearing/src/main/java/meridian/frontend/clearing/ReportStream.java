@@ -46,6 +46,7 @@ final class ReportStream {
 
     // These are null until it is answered.
     private Resumption resumption;
+    private LossNotice notice;
     private Era era;
     private Cursor cursor;
     private Cursor originals;
@@ -100,9 +101,9 @@ final class ReportStream {
         return highestSent > 0;
     }
 
-    /** Once it has started: the number of the stream that answered the Logon. */
-    long logonNumber() {
-        return answer.number();
+    /** Once it has started. */
+    LogonAnswer answer() {
+        return answer;
     }
 
     /** Likewise. It is 0 while anything is still to be sent, or sent again. */
@@ -147,6 +148,7 @@ final class ReportStream {
 
     void onHeartbeat(String testRequestId) {
         reset.onHeartbeat(testRequestId);
+        notice.onHeartbeat(testRequestId);
         connection.serveSoon();
     }
 
@@ -184,6 +186,7 @@ final class ReportStream {
             search.stop();
         } else if (resumption != null && !ClearingStream.isReport(message, offset)) {
             resumption.onReserved(ClearingStream.token(message, offset));
+            notice.onReserved(ClearingStream.token(message, offset));
         }
         connection.serveSoon();
     }
@@ -191,13 +194,19 @@ final class ReportStream {
     int poll(long nowNanos) {
         searchForAnswer(nowNanos);
         if (answer != null && !started() && connection.isServed()) {
-            answerLogon();
+            answerLogon(nowNanos);
         }
         if (started()) {
             resumption.poll(nowNanos);
             leaveIfReplaced();
         }
         if (!connection.isServed() || (started() && !resumption.isSettled())) {
+            return 0;
+        }
+        if (started() && notice.holdsBack(cursor.next())) {
+            if (notice.isOverdue(nowNanos)) {
+                connection.refuse(answer.refusalForLoss());
+            }
             return 0;
         }
         int work = reserveNumber(nowNanos) + (started() ? sendSome(nowNanos) : 0);
@@ -263,11 +272,11 @@ final class ReportStream {
         }
     }
 
-    private void answerLogon() {
+    private void answerLogon(long nowNanos) {
         if (!answer.accepted()) {
             answer.refuse(logon, connection);
             if (answer.bar() == LogonBar.HistoryLost) {
-                clearing.onToldOfLoss(engine);
+                clearing.onToldOfLoss(engine, logon);
             }
             return;
         }
@@ -277,6 +286,7 @@ final class ReportStream {
         loggedOnInEarlierEra = logon.eraOf(number, answer).isMissedBy(expected, number);
         era = loggedOnInEarlierEra ? Era.of(number).previous() : logon.eraOf(number, answer);
         resumption = new Resumption(connection, clearing, engine, logon, answer);
+        notice = new LossNotice(logon, answer, resumption, () -> clearing.onHeardOfLoss(engine, number), nowNanos);
         long claimed = loggedOnInEarlierEra ? Math.min(expected, Era.LAST_MSG_SEQ_NUM + 1) : logon.nextExpected();
         if (claimed != 0 && !resumption.onExpects(era, claimed)) {
             return;
@@ -303,7 +313,11 @@ final class ReportStream {
     private int sendSome(long nowNanos) {
         int sent = 0;
         int most = MESSAGES_PER_TURN * clearing.turnsOfThisCycle();
-        while (sent < most && connection.isServed() && connection.makeRoom() && mayGoOnInEra()) {
+        while (sent < most
+                && connection.isServed()
+                && !notice.holdsBack(cursor.next())
+                && connection.makeRoom()
+                && mayGoOnInEra()) {
             MessageRun run = cursor.fetch(nowNanos);
             if (run == null || !send(cursor.next(), run.bytes(), run.offset(cursor.next()), nowNanos)) {
                 break;
@@ -331,7 +345,7 @@ final class ReportStream {
         if (finding == ExpiredNumbers.Finding.NO_REPORT) {
             long last = Math.min(cursor.oldestRetained() - 1, resendThrough);
             writer.sendGapFill(first - era.base(), last + 1 - era.base(), true);
-            onSent(last);
+            onSent(last, nowNanos);
         }
         return finding != ExpiredNumbers.Finding.MAYBE_A_REPORT;
     }
@@ -366,7 +380,7 @@ final class ReportStream {
     private boolean send(long number, DirectBuffer message, int offset, long nowNanos) {
         boolean sent = true;
         if (ClearingStream.isReport(message, offset)) {
-            sent = sendReport(number, false, message, offset);
+            sent = notice.admit(message, offset) && sendReport(number, false, message, offset);
         } else if (isOurs(message, offset)) {
             sendSessionMessage(number - era.base());
         } else if (ClearingStream.token(message, offset) < 0 && !logon.lifelong()) {
@@ -379,7 +393,7 @@ final class ReportStream {
             }
         }
         if (sent) {
-            onSent(number);
+            onSent(number, nowNanos);
         }
         return sent;
     }
@@ -407,7 +421,12 @@ final class ReportStream {
     }
 
     private void sendGapFill(long number) {
-        writer.sendGapFill(number - era.base(), number - era.base() + 1, number <= highestSent);
+        SessionMessage instead = notice.take(number);
+        if (instead != null) {
+            writer.send(instead, number - era.base());
+        } else {
+            writer.sendGapFill(number - era.base(), number - era.base() + 1, number <= highestSent);
+        }
     }
 
     private boolean isOurs(DirectBuffer message, int offset) {
@@ -416,7 +435,8 @@ final class ReportStream {
                 && ClearingStream.token(message, offset) == token;
     }
 
-    private void onSent(long last) {
+    private void onSent(long last, long nowNanos) {
+        notice.onSent(last, nowNanos);
         highestSent = Math.max(highestSent, last);
         if (last == resendThrough) {
             resendThrough = 0;

@@ -1,5 +1,6 @@
 package meridian.reference.generate;
 
+import meridian.protocol.sbe.ReplaceOrderEncoder;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.protocol.RecordKind;
@@ -78,6 +79,18 @@ final class Backlogs {
             traffic.run();
         }
         markets.forEach(market -> operators.setStatus(market, InstrumentStatus.Delisted));
+    }
+
+    void reduceACrossedPostOnlyOrder() {
+        Market market = new Market(false);
+        Trader maker = rich();
+        if (listings.list(market) && operators.startAuction(List.of(market), 1_000)) {
+            traders.place(maker, market, Side.Buy, TimeInForce.PostOnly, market.mid, 10);
+            long orderRef = world.requestsBySession.get(maker.sessionId());
+            traders.place(rich(), market, Side.Sell, TimeInForce.GoodTillCancel, market.mid, 10);
+            tape.request(maker.sessionId(), tape.start(new ReplaceOrderEncoder()).orderRef(orderRef).price(market.mid).quantity(5));
+            operators.setStatus(market, InstrumentStatus.Delisted);
+        }
     }
 
     /** More orders cross than one round counts or uncrosses. Meanwhile some are cancelled, and others become void. */

@@ -32,7 +32,11 @@ final class Rollback {
                     .filter(book -> book.auction != null && book.auction.count != null)
                     .forEach(book -> book.auction.count.forgetWhatIsHidden());
             venue.accounts.values().forEach(account -> account.blockedWithParent = false);
-            venue.sessions.values().forEach(session -> session.firstLostReport = 0);
+            venue.sessions.values().forEach(session -> {
+                session.firstLostReport = 0;
+                session.logonSendingTime = 0;
+                session.overtakenLag = 0;
+            });
         }
     }
 

@@ -61,6 +61,8 @@ final class Venue {
     /** Whether the witnesses have voted against the present record. */
     boolean isRejected;
 
+    long versionChangedAt;
+
     boolean isLaterTimeline;
     boolean isTimelineMeasured;
     long timelineStartNanos;
