@@ -18,8 +18,8 @@ Once cluster version 5 is final, the leader says in `TimelineStarted` whether it
 
 The first form of this fix ended the timers at every new timeline. That broke the other half of the promise, by which no order is cancelled sooner.
 
-The record also says how far venue time may be behind: by a majority's clocks if they agree, and otherwise by the latest. The orders that are open then expire that much sooner.
-Ticks carry a byte until the clocks have set venue time, and the first empty one puts the expiries back.
+The record also says how far venue time may be behind: by a majority's clocks if they agree, and otherwise by the latest. The orders that are open then become void that much sooner, but [no tick cancels them for it](KC1-one-wild-clock-expired-orders.md).
+Ticks carry a byte until the clocks have set venue time, and the first empty one ends that.
 
 Three simpler forms were weighed. Ending every expiry would cancel all day orders. Moving them for good would count the outage twice after `accept-time`. The core cannot tell that step from a further outage, so it needs the tick.
 
@@ -30,4 +30,4 @@ Three simpler forms were weighed. Ending every expiry would cancel all day order
 ## Cost
 
 An outage that the clocks could not measure cancels the orders under a timer, even if it was shorter than the timer.
-While no majority of clocks agrees, an older order can expire early by as much as they differ. Nobody can then know which is right, and a cancel does less harm than a late fill.
+While no majority of clocks agrees, an older order that would trade can be cancelled early by as much as they differ. Nobody can then know which is right, and a cancel does less harm than a late fill.

@@ -14,8 +14,8 @@ The core forgot each tag two minutes after its order had ended.
 
 ## Fix
 
-From cluster version 5, every tag outlives its order by the five minutes that were first promised. When there is no place for that, the new order is refused.
-Once the version is final, each session's last 4,096 older tags are also kept with no limit of time. [Journal 740](../740-keeping-tags-for-a-stalled-client.md) has the options.
+Once cluster version 5 is final, every tag outlives its order by the five minutes that were first promised. When there is no place for that, the new order is refused.
+Each session's last 4,096 older tags are also kept with no limit of time. [Journal 740](../740-keeping-tags-for-a-stalled-client.md) has the options.
 
 ## Why the rest cannot be mended in the core
 

@@ -158,7 +158,9 @@ class PoisonedRecordTest {
         }
         expectAliceToTrade();
 
-        logInWithCancelOnDisconnect(71).close();
+        try (TraderClient leaving = logInWithCancelOnDisconnect(71)) {
+            Venue.outcome(leaving.massCancel(0));
+        }
         long logout = rejectNext(login, "a logout of session 71");
         expectAliceToTrade();
 
@@ -189,7 +191,6 @@ class PoisonedRecordTest {
 
     private long awaitHaltAfter(long sequence) {
         return Await.found("every replica to halt", PATIENCE, "some have not", () -> {
-if (System.nanoTime()/1000000000%15==0) System.out.println("DBG "+sequence+meridian("status"));
             List<Long> halts = cluster.cluster().statuses(cluster.config().replicas()).stream()
                     .map(status -> status.text("objection_to_rejecting").contains("still reading")
                             ? 0

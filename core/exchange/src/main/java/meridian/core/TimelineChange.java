@@ -34,7 +34,6 @@ final class TimelineChange {
         if (!input.isWhole(TimelineStartedDecoder.TEMPLATE_ID, TimelineStartedDecoder.witnessesEncodingOffset())) {
             state.version.noteRefused(state.venue.sequence());
         } else if (started.timelineId() != 0 && started.timelineId() != state.timelines.currentId()) {
-            onTimeCaughtUp(); // The new timeline says afresh what has been missed.
             state.timelines.begin(started.timelineId(), started.causeRaw(), state.venue);
             onTimelineStarted();
             if (started.causeRaw() == TimelineCause.Promoted.value()
@@ -48,7 +47,6 @@ final class TimelineChange {
     /** Venue time has been set by a majority of clocks, now or earlier. */
     void onTimeCaughtUp() {
         if (state.timelines.behindNanos() != 0) {
-            state.expiries.putBack();
             state.timelines.noteCaughtUp(state.venue.nowNanos());
         }
     }
@@ -76,7 +74,6 @@ final class TimelineChange {
             state.timelines.noteMeasured();
         } else if (started.unmeasured() == Flag.Yes) {
             state.timelines.noteMissed(started.missedNanos());
-            state.expiries.bringForward();
         }
     }
 }

@@ -68,6 +68,18 @@ class AfterAnOutageTest {
     }
 
     @Test
+    void noTickCancelsAnOrderOnTheWordOfOneWildClock() {
+        bidsFor(8 * 3_600);
+        startHavingMissed(7, 9 * 3_600);
+        send.send(RecordKind.TICK, 0, 1);
+        send.tick();
+
+        bob.sells(1).at(99);
+
+        alice.hears("filled #1: 1 at 99 as Maker, 4 open, fee 0");
+    }
+
+    @Test
     void itCountsOnlyOnceThroughAnotherRestartAndAStepOfVenueTime() {
         bidsFor(50);
         startHavingMissed(7, 45);

@@ -24,11 +24,13 @@ import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.MassCancelEncoder;
+import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.OrderStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetVersionEncoder;
 import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -236,6 +238,22 @@ class TagsTest {
         alice.hears("rejected: DuplicateTag " + orderId);
         assertThat(tagged(exchange.core, "b0")).isNull();
         assertThat(tagged(exchange.core, "b1")).isNotNull();
+    }
+
+    @Test
+    void untilVersionFiveIsFinalATagLastsNoLongerThanARollbackCouldBear() {
+        exchange = Exchange.foundedOn(4);
+        exchange.send.write(new NodeAliveEncoder()::wrapAndApplyHeader).newestVersion(5);
+        exchange.send.service(Sender.NODE);
+        exchange.send.write(new SetVersionEncoder()::wrapAndApplyHeader).clusterVersion(5);
+        exchange.send.request(Sender.OPERATOR);
+        exchange.expectOperator("done");
+        alice = exchange.trader(SPOT, 1_000_000);
+        alice.cancels(alice.buys(5).tagged("a").at(99));
+
+        tickFor(121);
+
+        assertThat(tagged(exchange.core, "a")).isNull();
     }
 
     @Test

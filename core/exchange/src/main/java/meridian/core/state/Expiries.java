@@ -32,37 +32,20 @@ public final class Expiries extends OrderAttribute {
 
     /** Is 0 for an order that does not expire. */
     public long expiresAtNanos(Order order) {
-        if (!order.has(this)) {
-            return 0;
-        }
-        int row = of(order);
-        return get(row, EXPIRES_AT) + missedNanos(row);
+        return order.has(this) ? get(of(order), EXPIRES_AT) : 0;
     }
 
-    /** For the start of a timeline whose time may be behind. Until that has caught up, the table holds its older orders' times less that much. */
-    public void bringForward() {
-        forEach(row -> move(row, -missedNanos(row)));
-    }
-
-    /** Undoes that, just before venue time ceases to count as behind. */
-    public void putBack() {
-        forEach(row -> move(row, missedNanos(row)));
-    }
-
-    private long missedNanos(int row) {
-        Timelines timelines = state.timelines;
-        long nanos = timelines.behindNanos();
-        return nanos != 0 && key(row) < timelines.firstSequence(timelines.current()) ? nanos : 0;
-    }
-
-    private void move(int row, long byNanos) {
-        times.remove(row);
-        add(row, EXPIRES_AT, byNanos);
-        times.add(row);
-    }
-
+    /** Also if it may have, in an outage that venue time has missed. One wrong clock can say so, so no tick cancels it for that. */
     public boolean hasExpired(Order order) {
-        return order.has(this) && times.isAnyDue() && times.isDue(of(order));
+        return order.has(this) && ((times.isAnyDue() && times.isDue(of(order))) || mayHaveExpiredUnseen(order));
+    }
+
+    private boolean mayHaveExpiredUnseen(Order order) {
+        Timelines timelines = state.timelines;
+        long behindNanos = timelines.behindNanos();
+        return behindNanos != 0
+                && order.id() < timelines.firstSequence(timelines.current())
+                && state.venue.nowNanos() + behindNanos > expiresAtNanos(order);
     }
 
     /** The row of the order that expired first, or {@code NONE}. */

@@ -173,7 +173,7 @@ public final class Footprint extends DenseTable {
 
     /** Tags outlive their orders, so they get only two fifths of the room. As that fills, whoever has most is refused first. */
     public boolean fitsTag(int ofAccount) {
-        long places = room() / (activeVersion >= 5 ? TAG_BYTES * 5 / 2 : TAG_BYTES * 4);
+        long places = room() / (state.version.finalised() >= 5 ? TAG_BYTES * 5 / 2 : TAG_BYTES * 4);
         int tags = state.tags.count();
         return ofAccount < 3 * (places - tags)
                 && (tags < get(ROW, MOST_TAGS) || bytes() + TAG_BYTES <= room() * 14 / 16);

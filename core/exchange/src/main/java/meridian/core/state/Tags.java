@@ -137,7 +137,7 @@ public final class Tags extends PooledTable {
     public void end(Order order) {
         int row = checkUnlessTrusting(order.tag());
         invariant(orderId(row) == order.id(), "an order leads to its own tag");
-        long queuedNanos = state.version.active() >= 5 ? QUEUED_NANOS : QUEUED_NANOS_IN_VERSION_4;
+        long queuedNanos = state.version.finalised() >= 5 ? QUEUED_NANOS : QUEUED_NANOS_IN_VERSION_4;
         set(row, DUE, state.storage.runningNanos(state.venue.nowNanos()) + queuedNanos);
         set(row, PLACE, (newest == NONE ? lastKeptPlace : get(checkUnlessTrusting(newest), PLACE)) + 1);
         set(row, PRICE, order.price());

@@ -1,11 +1,11 @@
 package meridian.reference.generate;
 
-import meridian.protocol.sbe.ReplaceOrderEncoder;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.ReplaceOrderEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.sbe.TriggerKind;
@@ -88,7 +88,12 @@ final class Backlogs {
             traders.place(maker, market, Side.Buy, TimeInForce.PostOnly, market.mid, 10);
             long orderRef = world.requestsBySession.get(maker.sessionId());
             traders.place(rich(), market, Side.Sell, TimeInForce.GoodTillCancel, market.mid, 10);
-            tape.request(maker.sessionId(), tape.start(new ReplaceOrderEncoder()).orderRef(orderRef).price(market.mid).quantity(5));
+            tape.request(
+                    maker.sessionId(),
+                    tape.start(new ReplaceOrderEncoder())
+                            .orderRef(orderRef)
+                            .price(market.mid)
+                            .quantity(5));
             operators.setStatus(market, InstrumentStatus.Delisted);
         }
     }

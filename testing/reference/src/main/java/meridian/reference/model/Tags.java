@@ -71,7 +71,7 @@ final class Tags {
     void checkRoom(Account account) {
         venue.check(
                 countByAccount.getOrDefault(account, 0)
-                        < 3 * (venue.memory.room() / (venue.version >= 5 ? 400 : 640) - count),
+                        < 3 * (venue.memory.room() / (venue.finalVersion >= 5 ? 400 : 640) - count),
                 RejectReason.VenueFull,
                 Case.NO_PLACE_FOR_TAG);
         venue.memory.checkExtra(this::countOneMore);
@@ -99,7 +99,7 @@ final class Tags {
                 order.account,
                 order.session.id,
                 order.tag,
-                venue.runningNanos + (venue.version >= 5 ? 300 : 120) * Numbers.SECOND));
+                venue.runningNanos + (venue.finalVersion >= 5 ? 300 : 120) * Numbers.SECOND));
     }
 
     void onTick() {

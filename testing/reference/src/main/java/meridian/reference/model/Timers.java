@@ -65,11 +65,9 @@ final class Timers {
     /** Section 9, "Timelines": the orders that are open now expire so much sooner than they say. */
     void setMissed(long nanos) {
         if (isBehind || nanos != 0) {
-            List<Order> orders = List.copyOf(venue.expiring);
-            venue.expiring.clear();
-            orders.forEach(order -> order.missedNanos = nanos);
-            venue.expiring.addAll(orders);
-            venue.countIf(!orders.isEmpty(), nanos != 0 ? Case.EXPIRIES_BROUGHT_FORWARD : Case.EXPIRIES_PUT_BACK);
+            venue.expiring.forEach(order -> order.missedNanos = nanos);
+            venue.countIf(
+                    !venue.expiring.isEmpty(), nanos != 0 ? Case.EXPIRIES_BROUGHT_FORWARD : Case.EXPIRIES_PUT_BACK);
         }
         isBehind = nanos != 0;
     }
@@ -90,7 +88,7 @@ final class Timers {
                 this::turnOff,
                 PART_WORK);
         List<Order> expired = venue.expiring.stream()
-                .takeWhile(order -> venue.rollingBack || venue.nowNanos > order.expiryNanos())
+                .takeWhile(order -> venue.rollingBack || venue.nowNanos > order.expiresAt)
                 .takeWhile(order -> !order.instrument.isFrozen())
                 .limit(PART_WORK)
                 .toList();

@@ -27,8 +27,8 @@ final class Venue {
     final ById<Session> sessions = new ById<>();
     final Set<Integer> witnesses = new HashSet<>();
     final Set<Order> icebergs = new HashSet<>();
-    final NavigableSet<Order> expiring =
-            new TreeSet<>(Comparator.<Order>comparingLong(Order::expiryNanos).thenComparing(Order.BY_ID));
+    final NavigableSet<Order> expiring = new TreeSet<>(
+            Comparator.<Order>comparingLong(order -> order.expiresAt).thenComparing(Order.BY_ID));
     final Fees fees = new Fees(this);
     final Tags tags = new Tags(this);
     final PriceLog priceLog = new PriceLog();
