@@ -1,6 +1,6 @@
 # KC1: One wild clock at a restart expired orders hours early
 
-Status: fixed.
+Status: partly fixed. Until a majority of clocks agrees after a restart, a wild one can have an order with an expiry cancelled at the moment when it would trade.
 
 Found by: the outside test of the core's second mends.
 
@@ -19,7 +19,7 @@ So it is still cancelled if it would trade in those seconds. With two clocks tha
 
 ## Test
 
-`AfterAnOutageTest.noTickCancelsAnOrderOnTheWordOfOneWildClock`, in `core/scenarios`.
+`AfterAnOutageTest.noTickCancelsAnOrderOnTheWordOfOneWildClock`, in `core/scenarios`. `norDoesATrade` is expected to fail.
 
 ## Cost
 

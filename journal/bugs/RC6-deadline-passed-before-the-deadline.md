@@ -1,6 +1,6 @@
 # RC6: An order got `DeadlinePassed` before its deadline
 
-Status: fixed.
+Status: partly fixed. An order with a long deadline that is resent unmarked can execute in the next timeline, though only before that deadline.
 
 Found by: the check of recorded requests, at 24bad843.
 
@@ -21,10 +21,12 @@ If the outage was not measured, the same bytes could be an order of any age. It 
 
 A true reason alone would have gone on refusing clients that follow the manual. Dropping the guard altogether would have executed orders after an outage that venue time had missed.
 
+The rest cannot be mended. Such a resend has the same bytes, after the same login, as the new order of a client that had nothing to mark. The venue must refuse both or neither, and it favours the client that follows the manual.
+
 ## Test
 
-`TimelineTest.soIsOneWithAnUnusualDeadline` and `whichIsToldTheTrueReasonIfTheOutageWasNotMeasured` in `frontend/orders`, and the core's `AfterAnOutageTest.anOrderOfAnEarlierLoginIsNotToldThatItsDeadlineHasPassed`.
+`TimelineTest.soIsOneWithAnUnusualDeadline` and `whichIsToldTheTrueReasonIfTheOutageWasNotMeasured` in `frontend/orders`, and the core's `AfterAnOutageTest.anOrderOfAnEarlierLoginIsNotToldThatItsDeadlineHasPassed`. `TimelineTest.notEvenALongDeadlineOutlivesItsTimeline` is expected to fail.
 
 ## Cost
 
-A program that retries after `DeadlinePassed` should do so after `VenueRestarted` too. A client that resends an order with a long deadline unmarked, against the manual, can have it executed in the next timeline, though only before that deadline.
+A program that retries after `DeadlinePassed` should do so after `VenueRestarted` too.

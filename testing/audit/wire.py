@@ -22,6 +22,7 @@ REJECT = enumeration("""UnknownRequest Malformed NotPermitted FeatureNotActive I
     UnknownSession AlreadyExists SupplyLimit ReplicaLacksRules OpenInterestLimit SuspectIndex DuplicateReference
     DuplicateSymbol SessionDisabled LoginEnded VenueFull VenueShortfall CancelUnfinished Overloaded""")
 REJECT |= enumeration("NoPriceQuorum NoRiskReplica TooFewFeeds UndeclaredFeed QuorumAlive", 51)
+REJECT |= enumeration("VenueRestarted", 101)
 CANCEL = enumeration("""Requested MassCancel Disconnected Unfilled SelfTrade MatchLimit ReduceOnly AccountBlocked
     Liquidation Deleveraging Delisted RulesChanged MarkMoved SessionDisabled""")
 ENUMERATIONS = {

@@ -80,6 +80,19 @@ class AfterAnOutageTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "KC1: of two clocks that disagree, either may be right",
+            withExceptions = AssertionError.class)
+    void norDoesATrade() {
+        bidsFor(8 * 3_600);
+        startHavingMissed(7, 9 * 3_600);
+
+        bob.sells(1).at(99);
+
+        alice.hears("filled #1: 1 at 99 as Maker, 4 open, fee 0");
+    }
+
+    @Test
     void itCountsOnlyOnceThroughAnotherRestartAndAStepOfVenueTime() {
         bidsFor(50);
         startHavingMissed(7, 45);

@@ -40,7 +40,9 @@ public final class Transcript implements RecordHandler, OutputHandler {
             case TICK -> "tick";
         };
         String what = "";
-        if (length > 0) {
+        if (kind == RecordKind.TICK && length > 0) {
+            what = "  no majority of clocks has set venue time";
+        } else if (length > 0) {
             what = "  "
                     + (kind == RecordKind.REQUEST
                             ? MessageText.describeRequest(payload, offset, length)

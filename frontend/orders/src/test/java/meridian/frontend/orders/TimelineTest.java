@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nobody resumes across lost history (U3), and no deadline or price outlives its timeline (D28). */
 class TimelineTest {
@@ -213,6 +214,21 @@ class TimelineTest {
     @Test
     void whichIsToldTheTrueReasonIfTheOutageWasNotMeasured() {
         assertThat(((Response.Rejected) outcomeOfALongDeadline(7_900)).reason()).isEqualTo(RejectReason.VenueRestarted);
+    }
+
+    @Test
+    @ExpectedToFail(value = "RC6: unmarked, it has the bytes of a new order", withExceptions = AssertionError.class)
+    void notEvenALongDeadlineOutlivesItsTimeline() {
+        BareClient first = resume("", 0);
+        UnsafeBuffer order = Messages.order(1);
+        Envelope.setDeadline(order, 0, venue.epochNanos() + 60_000_000_000L);
+        outage(8_000, 0);
+
+        BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);
+        second.request(order);
+        venue.runMillis(10);
+
+        assertThat(second.last()).isInstanceOf(Response.Rejected.class);
     }
 
     private Response outcomeOfALongDeadline(long unmeasuredMillis) {

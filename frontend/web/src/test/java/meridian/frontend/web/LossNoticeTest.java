@@ -75,6 +75,14 @@ class LossNoticeTest {
                 .isTrue();
     }
 
+    @Test
+    void theResumedTimeIsThatOfTheLossAndNotOfALaterRestart() {
+        JsonObject summary = LossNotice.summary(timelines(FOUNDED, RESTORED_FROM_AN_OLD_BACKUP, RESTARTED));
+
+        assertThat(summary.getLong("resumedTime"))
+                .isEqualTo(Documents.millis(RESTORED_FROM_AN_OLD_BACKUP.startedNanos()));
+    }
+
     private static boolean isTold(Runnable request) {
         Refusal refusal = catchThrowableOfType(Refusal.class, request::run);
         return refusal != null && refusal.retCode == 10_016;
