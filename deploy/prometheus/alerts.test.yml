@@ -131,6 +131,17 @@ tests:
           - {labels: '{alertname="OrdersShed",node="a"}', value: 1}
           - {labels: '{alertname="CopiesDiffer",node="a"}', value: 1}
 
+  - name: a stalled disk makes clients refuse orders that no front end sees
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_outcomes_stalled_total{node="a"}', values: 0x17 5x2}
+    promql_expr_test:
+      - eval_time: 19m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="OrdersShed",node="a"}', value: 1}
+
   - name: a replaced machine comes back
     interval: 1m
     input_series:

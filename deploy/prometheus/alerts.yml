@@ -46,10 +46,10 @@ groups:
           summary: Requests waited over 2 s at {{ $labels.node }}
           runbook: monitoring.md
       - alert: OrdersShed
-        expr: increase(meridian_orders_shed_total[2m]) > 0 or increase(meridian_overload_warnings_total[2m]) > 0
+        expr: increase(meridian_orders_shed_total[2m]) > 0 or increase(meridian_overload_warnings_total[2m]) > 0 or increase(meridian_outcomes_stalled_total[2m]) > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.node }} has had orders rejected or refused because they waited too long for a turn"
+          summary: "{{ $labels.node }} has had orders rejected or refused because they waited too long"
           runbook: runbooks/overload.md
       - alert: OutcomesSlow
         expr: rate(meridian_outcomes_slow_total[2m]) / rate(meridian_outcomes_timed_total[2m]) > 0.01

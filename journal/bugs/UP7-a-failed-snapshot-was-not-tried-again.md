@@ -15,7 +15,7 @@ Snapshotters that also serve a role leave each marker to whoever asked for it, a
 ## Fix
 
 A snapshotter shows its last failure as `snapshot_failed_at`. The command, and so `upgrade`, then asks another, and names the one that failed while it waits.
-A snapshotter that dies while it writes is not replaced in this way, so the command then waits for the next periodic snapshot.
+It also asks again when a snapshotter stops answering (`SnapshotRequest`). At first it did not, and waited for the next periodic snapshot if the writer died.
 
 ## Test
 

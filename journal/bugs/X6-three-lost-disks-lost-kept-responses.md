@@ -16,6 +16,8 @@ Only the snapshotters and their stand-in kept a snapshot from the start of the s
 
 Once history begins to expire, every replica keeps the three oldest snapshots. With two sites, either one's will do ([BK8](BK8-a-move-lost-kept-responses.md)).
 The same report noted that a chunk which was damaged while its node was down had not been found 20 s after the start. That is unchanged: the search begins after a minute, and a read finds the damage at once and never serves it.
+The search reads 4 MB a second by default and begins at most every ten minutes. So damage that nobody reads goes unnoticed for up to ten minutes, or seven hours for each 100 GB of output, and a restart begins the search again.
+Nothing is lost meanwhile unless the other archive and the stream's copies fail too. [Sizing](../../docs/sizing.md) says when to raise the rate.
 
 ## Test
 

@@ -152,6 +152,20 @@ class BackupPlaceTest extends BackupScene {
         assertThat(refusal(copy, "restore --verify --from " + ofTheCopy)).contains("is damaged or incomplete");
     }
 
+    @Test
+    void aCheckRefusesAClusterFileThatARestoreWouldRefuse() throws IOException {
+        succeed("backup --to " + backup);
+        String witness = "id = " + cluster.cluster().node("matching-1").id() + "\n";
+        Path renumbered = Files.writeString(
+                home.resolve("new.toml"),
+                Files.readString(cluster.clusterFile()).replace(witness, "id = 99\n"));
+
+        assertThat(Shell.on(renumbered, "restore --verify --from " + backup))
+                .satisfies(
+                        result -> assertThat(result.status()).isEqualTo(1),
+                        result -> assertThat(result.output()).contains("is a witness"));
+    }
+
     /** Release 0.3.0 named none. */
     private static void nameSequencers(Path directory, List<String> sequencers) throws IOException {
         Place place = Place.named(directory.toString(), Map.of());

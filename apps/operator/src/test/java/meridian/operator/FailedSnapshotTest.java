@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.operator.upgrade.Maintenance;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
@@ -45,6 +46,33 @@ class FailedSnapshotTest extends HistoryScene {
             Files.delete(snapshots);
             Files.createDirectories(snapshots);
         }
+    }
+
+    @Test
+    void anotherSavesWhenTheWriterDies() {
+        create(new ClusterLayout(home)
+                .nodes(NodeRole.SEQUENCER, 1)
+                .nodes(NodeRole.RELAY, 1)
+                .nodes(Set.of(NodeRole.MATCHING, NodeRole.SNAPSHOTTER), 1)
+                .nodes(Set.of(NodeRole.RISK, NodeRole.SNAPSHOTTER), 1));
+        cluster.form(Set.of());
+        cluster.awaitReady(PATIENCE);
+        Maintenance maintenance = new Maintenance(cluster.cluster(), PATIENCE);
+        long first = maintenance.takeSnapshot();
+        cluster.awaitReady(PATIENCE);
+        cluster.process("risk-1").pause(); // The writer waits for its answer, and so has not begun when it dies.
+        AtomicBoolean died = new AtomicBoolean();
+
+        long second = maintenance.takeSnapshot(awaited -> {
+            if (!died.getAndSet(true)) {
+                cluster.process("matching-1").kill();
+                cluster.process("risk-1").resume();
+            } else if (!cluster.process("matching-1").isAlive()) {
+                cluster.start("matching-1");
+            }
+        });
+
+        assertThat(second).isGreaterThan(first);
     }
 
     private boolean hasFailed(String snapshotter) {

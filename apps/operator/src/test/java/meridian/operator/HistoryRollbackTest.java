@@ -2,6 +2,7 @@ package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import meridian.operator.cluster.NodeStatus;
 import meridian.operator.local.Distribution;
 import meridian.operator.upgrade.RollingUpgrade;
 import org.junit.jupiter.api.Test;
@@ -9,6 +10,21 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(600)
 class HistoryRollbackTest extends HistoryScene {
+    @Test
+    void theSnapshotOfARollWaitsForTheHistoryAfterARollback() {
+        create(layout());
+        form();
+        succeed("rollback");
+        awaitHistory();
+
+        long snapshot = Long.parseLong(BackupScene.found("sequence (\\d+)", succeed("snapshot --await-history")));
+
+        NodeStatus history = status(HISTORY);
+        assertThat(!history.ready() || history.sequence() >= snapshot)
+                .as(history.toString())
+                .isTrue();
+    }
+
     @Test
     void aHistoryThatMissedTheRollbackPassesItBeforeItGetsTheOlderBuild() {
         create(layout());

@@ -6,14 +6,26 @@ import static meridian.operator.TwoSites.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.io.Writer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
+import meridian.operator.local.Distribution;
+import meridian.operator.local.LocalCluster;
+import meridian.operator.upgrade.RollingUpgrade;
 import meridian.platform.NodeConfig;
+import meridian.platform.config.ClusterFile;
 import meridian.sequencer.standby.Promotion;
 import org.agrona.CloseHelper;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +72,50 @@ class TroubledPromotionTest {
         sites.at(EAST).process("east-sequencer-3").kill();
 
         assertThat(sites.promote(EAST)).contains("east is the venue, in timeline");
+    }
+
+    @Test
+    void aMoveDropsAnUnlistedWitnessAnUpgradeTakesInTheStandbyAndAPromotionSpeaksOnceItIsSafe() throws IOException {
+        LocalCluster west = sites.at(WEST);
+        Path shorter = west.directory().resolve("shorter.toml");
+        ClusterFile.write(west.config(), shorter);
+        String witness = "id = " + west.cluster().node("east-matching-3").id() + "\n";
+        Files.writeString(shorter, Files.readString(shorter).replace(witness, "id = 99\n"));
+        SoftAssertions all = new SoftAssertions();
+
+        Shell.succeed(shorter, "move west");
+        all.assertThat(sites.succeed(WEST, "witness")).doesNotContain(EAST);
+
+        sites.startUntilReady(EAST);
+        sites.at(EAST).process("east-sequencer-3").kill();
+        all.assertThat(new RollingUpgrade(sites.at(EAST), Distribution.current(), line -> {}).run())
+                .isPositive();
+
+        sites.startUntilReady(EAST);
+        sites.kill(WEST);
+        String[] words = {
+            "promote",
+            EAST,
+            "--reason=drill",
+            "--old-site-is-stopped",
+            "--cluster=" + sites.at(EAST).directory()
+        };
+        List<Long> promotedAtThatLine = new ArrayList<>();
+        Writer watcher = new StringWriter() {
+            @Override
+            public void flush() {
+                if (promotedAtThatLine.isEmpty() && toString().contains("stands")) {
+                    long last = Long.parseLong(BackupScene.found("up to (\\d+) stands", toString()));
+                    promotedAtThatLine.add(Stream.of(1, 2, 3)
+                            .filter(n -> sites.status("east-sequencer-" + n).number("promoted_after") == last)
+                            .count());
+                }
+            }
+        };
+        all.assertThat(Main.commandLine(words).setOut(new PrintWriter(watcher)).execute(words))
+                .isZero();
+        all.assertThat(promotedAtThatLine.get(0)).isGreaterThanOrEqualTo(2);
+        all.assertAll();
     }
 
     @Test

@@ -109,14 +109,9 @@ final class NodeFiles implements AutoCloseable {
     }
 
     void write(Restored restored, Staging staging) throws IOException {
-        for (int witness : restored.core().control().witnesses()) {
-            if (cluster.node(witness)
-                    .filter(node -> node.has(NodeRole.MATCHING))
-                    .isEmpty()) {
-                throw new BackupException("nothing was restored: node " + witness
-                        + " is a witness, so the cluster file needs a matching replica with that ID");
-            }
-        }
+        restored.whyNotIn(cluster).ifPresent(why -> {
+            throw new BackupException("nothing was restored: " + why);
+        });
         for (NodeConfig node : nodes) {
             write(node, restored, staging);
         }

@@ -2,8 +2,12 @@ package meridian.backup.restore;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.core.view.SessionView;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
 import meridian.sequencer.numbering.NumberingState;
 import meridian.sequencer.numbering.SessionNumbers;
 import meridian.stream.block.Timelines;
@@ -15,6 +19,16 @@ import meridian.stream.block.Timelines;
  * @param provedThrough up to here the hashes are known to be those that the venue certified
  */
 public record Restored(Core core, long startsAfter, long digest, long retainFrom, long provedThrough) {
+    public Optional<String> whyNotIn(ClusterConfig cluster) {
+        return IntStream.of(core.control().witnesses())
+                .filter(id -> cluster.node(id)
+                        .filter(node -> node.has(NodeRole.MATCHING))
+                        .isEmpty())
+                .mapToObj(
+                        id -> "node " + id + " is a witness, so the cluster file needs a matching replica with that ID")
+                .findFirst();
+    }
+
     Timelines timelines() {
         return new Timelines(core.control().timelines().stream()
                 .map(timeline ->

@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 public final class WaitNotices implements Consumer<String> {
     static final Duration INTERVAL = Duration.ofSeconds(10);
 
-    private final PrintWriter out;
+    private final Consumer<String> lines;
     private final LongSupplier nanoClock;
     private long intervalNanos = INTERVAL.toNanos();
     private long toldNanos;
@@ -19,8 +19,21 @@ public final class WaitNotices implements Consumer<String> {
         this(out, System::nanoTime);
     }
 
+    public WaitNotices(Consumer<String> lines) {
+        this(lines, System::nanoTime);
+    }
+
     WaitNotices(PrintWriter out, LongSupplier nanoClock) {
-        this.out = out;
+        this(
+                line -> {
+                    out.println(line);
+                    out.flush();
+                },
+                nanoClock);
+    }
+
+    private WaitNotices(Consumer<String> lines, LongSupplier nanoClock) {
+        this.lines = lines;
         this.nanoClock = nanoClock;
         toldNanos = nanoClock.getAsLong();
     }
@@ -32,8 +45,7 @@ public final class WaitNotices implements Consumer<String> {
             toldNanos = nowNanos;
             intervalNanos *= 2;
             told = awaited;
-            out.println("Still waiting for " + awaited);
-            out.flush();
+            lines.accept("Still waiting for " + awaited);
         }
     }
 }

@@ -97,6 +97,11 @@ public final class Demo {
                                 sells + buys,
                                 2 * Burst.ORDERS_EACH - sells - buys,
                                 Tally.whyRejected(burst.seller, burst.buyer)));
+        if (sells + buys < Burst.ORDERS_EACH) {
+            check(
+                    false,
+                    "most orders were rejected, so this run shows little. The processors or the disk are too busy");
+        }
         List<Long> executions = burst.seller.executionIds();
         check(
                 !executions.isEmpty()

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.operator.OperatorException;
@@ -56,6 +57,18 @@ public record LostRecords(
                 .stream()
                 .sorted(Comparator.comparingLong(LostRecords::first).thenComparingLong(LostRecords::lastTimeNanos))
                 .toList();
+    }
+
+    public void forEachBlock(Consumer<Block> handler) {
+        Block block = new Block();
+        try (SegmentReader reader = new SegmentReader(directory)) {
+            for (long next = first; next <= last; next = block.lastSequence() + 1) {
+                if (reader.read(next, block) != SegmentReader.Result.FOUND) {
+                    throw new OperatorException(directory + " no longer has record " + next);
+                }
+                handler.accept(block);
+            }
+        }
     }
 
     private static boolean isNamedAfterATimeline(Path path) {

@@ -52,6 +52,7 @@ record ClusterFiles(Path directory, ClusterConfig config) {
         config.keys().ifPresent(keys -> paths.add(keys.directory()));
         paths.addAll(Migration.filesBeside(file));
         paths.add(DatabaseFile.beside(file));
+        paths.add(Passwords.beside(file).turnsFile());
         paths.add(MasterKeyFile.beside(file).file());
         paths.addAll(List.of(directory.resolve("logs"), Passwords.beside(file).file(), directory.resolve("run"), file));
         return paths;

@@ -1,29 +1,40 @@
 package meridian.operator.upgrade;
 
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
+import meridian.operator.cluster.WaitNotices;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 
-/** The steps around restarting a node. They need only admin ports, so they work wherever the processes run. */
-public record Maintenance(Cluster cluster, Duration patience) {
+/**
+ * The steps around restarting a node. They need only admin ports, so they work wherever the processes run.
+ *
+ * @param progress is told what a long wait is for
+ */
+public record Maintenance(Cluster cluster, Duration patience, Consumer<String> progress) {
     /** Each is a login at another gateway, and orders queue behind logins that come faster (journal/083). */
     private static final long SESSIONS_MOVED_PER_SECOND = 3_000;
 
     private static final long LONGEST_BACK_OFF_MILLIS = 500;
+
+    public Maintenance(Cluster cluster, Duration patience) {
+        this(cluster, patience, line -> {});
+    }
+
+    private void await(String goal, Supplier<Optional<String>> whyNot) {
+        Await.until(goal, patience, new WaitNotices(progress), whyNot);
+    }
 
     public StopSafety safety() {
         return new StopSafety(claimant().statuses());
@@ -56,12 +67,11 @@ public record Maintenance(Cluster cluster, Duration patience) {
         String own = purpose + "-" + UUID.randomUUID() + "-";
         AtomicInteger attempts = new AtomicInteger();
         try {
-            Await.until(
+            await(
                     "the cluster to do without " + node.name(),
-                    patience,
                     () -> claimUnlessNeeded(node, own + attempts.incrementAndGet()));
             moveWorkFrom(node);
-            Await.until(node.name() + " to be ready to stop", patience, () -> whyNotReadyToStop(node));
+            await(node.name() + " to be ready to stop", () -> whyNotReadyToStop(node));
         } catch (OperatorException failure) {
             try {
                 claimant().end(by -> by.startsWith(own));
@@ -98,7 +108,7 @@ public record Maintenance(Cluster cluster, Duration patience) {
      * the stop is over, which ends the claims from before it.
      */
     public void awaitReady(NodeConfig node) {
-        Await.until(node.name(), patience, () -> {
+        await(node.name(), () -> {
             NodeStatus status = cluster.status(node);
             if (!status.ready() && !StopClaims.awaitsRestart(status)) {
                 return status.whyNotReady();
@@ -190,63 +200,30 @@ public record Maintenance(Cluster cluster, Duration patience) {
         return safety.whyNotReadyToStop(node);
     }
 
-    /** Asks for a snapshot and returns the sequence number that it will come after. */
-    private long requestSnapshot() {
-        List<NodeStatus> replicas = cluster.statuses(cluster.config().nodes(NodeRole.MATCHING));
-        NodeStatus replica = replicas.stream()
-                .filter(NodeStatus::ready)
-                .findFirst()
-                .orElseThrow(() -> new OperatorException("no matching replica is ready"));
-        cluster.action(replica.node(), "snapshot", Map.of());
-        return replica.sequence();
-    }
-
     /** Returns the sequence number of a snapshot newer than everything that had happened before the call. */
     public long takeSnapshot() {
-        return takeSnapshot(awaited -> {});
+        return takeSnapshot(new WaitNotices(progress));
     }
 
     public long takeSnapshot(Consumer<String> notices) {
-        long after = requestSnapshot();
-        Set<NodeConfig> asked = new HashSet<>();
-        Await.until(
-                "a snapshot",
-                patience,
-                notices,
-                () -> newestSnapshot() > after
-                        ? Optional.empty()
-                        : Optional.of("no snapshotter has written one" + askAnotherIfOneHasFailed(after, asked)));
-        return newestSnapshot();
+        SnapshotRequest request = new SnapshotRequest(cluster);
+        Await.until("a snapshot", patience, notices, request::whyNotMet);
+        return request.newest();
     }
 
-    /** Snapshotters that take turns leave a marker to whoever asked for it. Returns their troubles. */
-    private String askAnotherIfOneHasFailed(long after, Set<NodeConfig> asked) {
-        List<NodeStatus> snapshotters = cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER));
-        List<NodeStatus> failed = snapshotters.stream()
-                .filter(status -> status.number("snapshot_failed_at") > after)
-                .toList();
-        if (asked.size() < failed.size()) {
-            snapshotters.stream()
-                    .filter(status -> status.ready() && !failed.contains(status) && !asked.contains(status.node()))
-                    .filter(status ->
-                            failed.stream().allMatch(other -> other.number("snapshot_failed_at") < status.sequence()))
-                    .findFirst()
-                    .ifPresent(next -> {
-                        asked.add(next.node());
-                        cluster.action(next.node(), "snapshot", Map.of());
-                    });
-        }
-        return NodeStatus.troubles(snapshotters)
-                + failed.stream()
-                        .map(status -> "; " + status.name() + " could not save it, and its log says why")
-                        .collect(Collectors.joining());
+    /** The last record that changed the rules or the cluster version, or 0. */
+    public long lastSwitch() {
+        return cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER)).stream()
+                .filter(NodeStatus::ready)
+                .mapToLong(status -> Math.max(status.number("last_switch"), status.number("cluster_version_changed")))
+                .max()
+                .orElse(0);
     }
 
     /** A history node starts from a snapshot that its database has reached, which may therefore be an older one than replicas start from. */
     public void awaitHistoryThrough(long sequence) {
-        Await.until(
+        await(
                 "the history to reach " + sequence,
-                patience,
                 () -> cluster.statuses(cluster.config().nodes(NodeRole.HISTORY)).stream()
                         .filter(history -> history.ready() && history.sequence() < sequence)
                         .map(history -> history.name() + " is at " + history.sequence())

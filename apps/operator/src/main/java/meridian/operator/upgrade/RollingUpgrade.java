@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
+import meridian.operator.cluster.WaitNotices;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
@@ -40,7 +41,7 @@ public final class RollingUpgrade {
     public RollingUpgrade(LocalCluster local, Distribution target, Consumer<String> progress) {
         this.local = local;
         this.cluster = local.cluster();
-        this.maintenance = new Maintenance(cluster, PATIENCE);
+        this.maintenance = new Maintenance(cluster, PATIENCE, progress);
         this.target = target;
         this.targetBuild = target.buildId();
         this.progress = progress;
@@ -62,6 +63,7 @@ public final class RollingUpgrade {
 
     private int replaceAll() {
         maintenance.endClaimsBy(StopClaims.UPGRADE);
+        refuseAHaltedVenue();
         List<NodeConfig> plan = plan();
         maintenance.safety().whyNoNodeCouldRun(target.newestClusterVersion()).ifPresent(why -> {
             throw new OperatorException("nothing was stopped: " + why);
@@ -94,8 +96,7 @@ public final class RollingUpgrade {
         StopSafety now = maintenance.safety();
         return now.statuses().stream()
                 .filter(status -> local.process(status.name()).launch().isPresent())
-                .filter(status -> !status.node().has(NodeRole.SEQUENCER)
-                        || now.sequencers().contains(status))
+                .filter(status -> !isOutOfService(status, now))
                 .filter(status -> !status.ready() || !status.text("build").equals(targetBuild))
                 .sorted(Comparator.comparing(NodeStatus::ready)
                         .thenComparing(status -> RollOrder.placeOf(status.node()))
@@ -104,14 +105,30 @@ public final class RollingUpgrade {
                 .toList();
     }
 
-    /** After a rollback, an older binary can start only from a snapshot that spares it the newer rules' history. */
-    private void snapshotPastLastSwitch() {
-        List<NodeStatus> snapshotters = cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER));
-        long lastSwitch = snapshotters.stream()
-                .filter(NodeStatus::ready)
-                .mapToLong(status -> Math.max(status.number("last_switch"), status.number("cluster_version_changed")))
+    /** A sequencer at the venue's site that is no member never becomes ready. A standby's are no members either, but do. */
+    private static boolean isOutOfService(NodeStatus status, StopSafety now) {
+        return status.node().has(NodeRole.SEQUENCER)
+                && !now.sequencers().contains(status)
+                && Cluster.leaderAmong(now.statuses())
+                        .filter(leader -> leader.node().sharesASiteWith(status.node()))
+                        .isPresent();
+    }
+
+    private void refuseAHaltedVenue() {
+        List<NodeStatus> matching = cluster.statuses(cluster.config().nodes(NodeRole.MATCHING));
+        long haltedAt = matching.stream()
+                .mapToLong(status -> status.number("halted_at"))
                 .max()
                 .orElse(0);
+        if (haltedAt > 0 && matching.stream().noneMatch(NodeStatus::ready)) {
+            throw new OperatorException("nothing was stopped: trading is halted at record " + haltedAt
+                    + ", and an upgrade needs ready replicas. Follow docs/runbooks/poisoned-record.md");
+        }
+    }
+
+    /** After a rollback, an older binary can start only from a snapshot that spares it the newer rules' history. */
+    private void snapshotPastLastSwitch() {
+        long lastSwitch = maintenance.lastSwitch();
         if (maintenance.newestSnapshot() < lastSwitch) {
             progress.accept("Taking a snapshot after the last switch, at " + lastSwitch);
             maintenance.takeSnapshot();
@@ -153,7 +170,7 @@ public final class RollingUpgrade {
         }
         try {
             before.keySet().forEach(node -> local.start(node.name(), target));
-            local.awaitReady(group, PATIENCE);
+            local.awaitReady(group, PATIENCE, new WaitNotices(progress));
             return before.size();
         } catch (OperatorException failure) {
             if (Thread.currentThread().isInterrupted() || before.isEmpty()) {

@@ -3,6 +3,7 @@ package meridian.operator.venue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import meridian.client.OperatorClient;
+import meridian.client.RejectedException;
 import meridian.client.Response;
 import meridian.client.SessionException;
 import meridian.client.query.QueryException;
@@ -12,18 +13,30 @@ import meridian.operator.OperatorException;
 public record NewPassword(Venue venue, int sessionId, String password) {
     /** Returns how it is known that the request was carried out. */
     public String request(Function<OperatorClient, CompletableFuture<Response.Done>> request) {
-        String proof;
+        recoverFromAnInterruption();
         try (OperatorClient operator = venue.operator()) {
             // Noted first: if this process died, an operator could be locked out for good.
             venue.passwords().notePending(sessionId, password);
+            String proof;
             try {
                 proof = "sequence " + Venue.outcome(request.apply(operator)).sequence();
             } catch (SessionException | OperatorException lost) {
                 proof = tryIt(lost);
+            } catch (RejectedException refusal) {
+                venue.passwords().noteRefused(sessionId, password);
+                throw refusal;
             }
+            venue.passwords().put(sessionId, password); // Before another command can have the operator's session.
+            return proof;
         }
-        venue.passwords().put(sessionId, password);
-        return proof;
+    }
+
+    /** A command that was killed after its request has left the session's password only as a comment. */
+    private void recoverFromAnInterruption() {
+        venue.passwords().pending(sessionId).stream()
+                .filter(requested -> venue.isKnownToTake(sessionId, requested))
+                .findFirst()
+                .ifPresent(works -> venue.passwords().put(sessionId, works));
     }
 
     /** An operator who changes her own password cannot log in again to hear the outcome, except with the new one. */

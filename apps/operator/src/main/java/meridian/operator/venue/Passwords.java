@@ -19,10 +19,17 @@ public record Passwords(Path file) {
     /** Too long for a trader's login, with quotes around it or a comment after it. */
     private static final Pattern DECORATED = Pattern.compile("(?=.{11})(\".*\"|'.*'|.*\\s#.*)");
 
+    private static final String REQUESTED = "# requested: ";
+    private static final String REFUSED = "# refused: ";
     private static final Pattern LINE = Pattern.compile("|#.*|(?<session>\\d+)\\s*=\\s*(?<password>.*)");
 
     public static Passwords beside(Path clusterFile) {
         return new Passwords(clusterFile.resolveSibling("passwords"));
+    }
+
+    /** Commands lock parts of it. It stays empty. */
+    public Path turnsFile() {
+        return file.resolveSibling("." + file.getFileName() + ".lock");
     }
 
     public String of(int sessionId) {
@@ -68,9 +75,30 @@ public record Passwords(Path file) {
         append(sessionId + "=" + password);
     }
 
-    /** As a comment, to be found by hand if the outcome of a change is lost. */
+    /** As a comment, to be found if the outcome of a change is lost. */
     public void notePending(int sessionId, String password) {
-        append("# requested: " + sessionId + "=" + password);
+        append(REQUESTED + sessionId + "=" + password);
+    }
+
+    void noteRefused(int sessionId, String password) {
+        append(REFUSED + sessionId + "=" + password);
+    }
+
+    /** Those that have been requested since the session's last line, and whose outcome nobody has heard. */
+    List<String> pending(int sessionId) {
+        List<String> pending = new ArrayList<>();
+        String key = sessionId + "=";
+        for (String line : Files.exists(file) ? lines() : List.<String>of()) {
+            String password = line.substring(line.indexOf('=') + 1).strip();
+            if (line.startsWith(REQUESTED + key)) {
+                pending.add(password);
+            } else if (line.startsWith(REFUSED + key)) {
+                pending.remove(password);
+            } else if (line.replace(" ", "").startsWith(key)) {
+                pending.clear();
+            }
+        }
+        return pending;
     }
 
     private void append(String line) {

@@ -10,16 +10,19 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import meridian.client.OperatorClient;
 import meridian.client.Response;
 import meridian.client.SessionConfig;
+import meridian.client.SessionException;
 import meridian.client.TraderClient;
 import meridian.client.dropcopy.ReportClient;
 import meridian.client.marketdata.LocalBook;
 import meridian.client.marketdata.MarketDataClient;
 import meridian.client.query.QueryClient;
+import meridian.client.query.QueryException;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
 import meridian.platform.Clock;
@@ -51,11 +54,11 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
     }
 
     public OperatorClient operator() {
-        return OperatorClient.connect(session(), PATIENCE);
+        return inTurn(() -> OperatorClient.connect(session(), PATIENCE));
     }
 
     public TraderClient trader(Consumer<Response> listener) {
-        return TraderClient.connect(session(), PATIENCE, listener);
+        return trader(UnaryOperator.identity(), listener);
     }
 
     public TraderClient trader(long firstResponse, Consumer<Response> listener) {
@@ -63,14 +66,20 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
     }
 
     public TraderClient trader(UnaryOperator<SessionConfig> adjustment, Consumer<Response> listener) {
-        return TraderClient.connect(adjustment.apply(session()), PATIENCE, listener);
+        return inTurn(() -> TraderClient.connect(adjustment.apply(session()), PATIENCE, listener));
     }
 
     /** Logs in, makes one operator's request, and returns its sequence number. */
     public long request(Function<OperatorClient, CompletableFuture<Response.Done>> request) {
-        try (OperatorClient operator = operator()) {
-            return outcome(request.apply(operator)).sequence();
-        }
+        return inTurn(() -> {
+            try (OperatorClient operator = OperatorClient.connect(session(), PATIENCE)) {
+                return outcome(request.apply(operator)).sequence();
+            }
+        });
+    }
+
+    private <T> T inTurn(Supplier<T> use) {
+        return takesOver ? use.get() : SessionTurn.during(passwords, sessionId, use);
     }
 
     /** A number beyond all that had been confirmed to anybody before the call: that of a login, which ends the session's last. */
@@ -120,6 +129,15 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
         queryAs(triedSessionId, triedPassword, QueryClient::reference);
     }
 
+    boolean isKnownToTake(int triedSessionId, String triedPassword) {
+        try {
+            queryAs(triedSessionId, triedPassword, QueryClient::reference);
+            return true;
+        } catch (QueryException | OperatorException refusedOrSilent) {
+            return false;
+        }
+    }
+
     /** The book as market data shows it now. */
     public LocalBook book(int instrumentId) {
         LocalBook book = new LocalBook();
@@ -151,6 +169,10 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
         try {
             return request.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException e) {
+            if (e.getCause() instanceof SessionException ended) {
+                throw new SessionException(
+                        ended.getMessage() + ". The request may have executed: look before you repeat it", ended);
+            }
             throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
         } catch (TimeoutException e) {
             throw new OperatorException("no outcome after " + PATIENCE.toSeconds()

@@ -19,12 +19,16 @@ import org.HdrHistogram.Histogram;
 final class OutcomeTimer {
     private static final long LONGEST_MICROS = SECONDS.toMicros(60);
     private static final long SLOW_MICROS = MILLISECONDS.toMicros(50);
+    /** From such a wait on, a client may refuse orders as Overloaded by itself, and no desk sees those. */
+    private static final long STALLED_MICROS = MILLISECONDS.toMicros(750);
+
     private static final long LATE_MICROS = SECONDS.toMicros(2);
 
     private final Clock clock;
     private final Histogram micros = new Histogram(LONGEST_MICROS, 2);
     private long publishedNanos;
     private long slowCount;
+    private long stalledCount;
     private long lateCount;
 
     private volatile long p50;
@@ -32,6 +36,7 @@ final class OutcomeTimer {
     private volatile long max;
     private volatile long timed;
     private volatile long slow;
+    private volatile long stalled;
     private volatile long late;
 
     OutcomeTimer(Clock clock) {
@@ -56,6 +61,10 @@ final class OutcomeTimer {
                 "Outcomes that were timed: one at a time for each session",
                 sum(desks, desk -> desk.timed));
         admin.counter("outcomes_slow", "Timed outcomes that took over 50 ms", sum(desks, desk -> desk.slow));
+        admin.counter(
+                "outcomes_stalled",
+                "Timed outcomes that took over 750 ms, which makes clients refuse orders",
+                sum(desks, desk -> desk.stalled));
         admin.counter("outcomes_late", "Timed outcomes that took over 2 s", sum(desks, desk -> desk.late));
     }
 
@@ -71,6 +80,7 @@ final class OutcomeTimer {
         long tookMicros = NANOSECONDS.toMicros(clock.nanoTime() - startNanos);
         micros.recordValue(Math.max(0, Math.min(tookMicros, LONGEST_MICROS)));
         slowCount += tookMicros > SLOW_MICROS ? 1 : 0;
+        stalledCount += tookMicros > STALLED_MICROS ? 1 : 0;
         lateCount += tookMicros > LATE_MICROS ? 1 : 0;
     }
 
@@ -84,6 +94,7 @@ final class OutcomeTimer {
         max = micros.getMaxValue();
         timed += micros.getTotalCount();
         slow = slowCount;
+        stalled = stalledCount;
         late = lateCount;
         micros.reset();
     }

@@ -9,6 +9,7 @@ import meridian.platform.Clock;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminRegistry;
+import meridian.protocol.soup.OrderEntry;
 import org.junit.jupiter.api.Test;
 
 class OutcomeTimerTest implements Clock {
@@ -36,6 +37,17 @@ class OutcomeTimerTest implements Clock {
         assertThat(figure("outcomes_timed")).isEqualTo(100);
         assertThat(figure("outcomes_slow")).isEqualTo(2);
         assertThat(figure("outcomes_late")).isEqualTo(1);
+    }
+
+    @Test
+    void aWaitThatFillsAClientsWindowIsCountedAlthoughItIsNotLate() {
+        OutcomeTimer.report(admin, List.of(timer));
+        outcomeAfter(400_000);
+        outcomeAfter(OrderEntry.WINDOW_NANOS / 1_000);
+        timer.publishEachSecond(nowNanos);
+
+        assertThat(figure("outcomes_stalled")).isEqualTo(1);
+        assertThat(figure("outcomes_late")).isZero();
     }
 
     private void outcomeAfter(long micros) {

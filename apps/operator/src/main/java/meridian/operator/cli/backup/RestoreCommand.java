@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import meridian.backup.Manifest;
 import meridian.backup.place.Place;
 import meridian.backup.restore.LocalCopy;
@@ -19,7 +20,9 @@ import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.Passwords;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
+import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ClusterId;
+import meridian.platform.config.ConfigException;
 import meridian.platform.config.DatabaseFile;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -85,7 +88,7 @@ public final class RestoreCommand extends ClusterCommand {
                     ? end.sequence
                     : end.timeNanos != null ? backup.sequenceAt(end.timeNanos) : backup.end();
             if (verify) {
-                describe("The backup is sound", backup.verify(last));
+                check(backup, last);
             } else if (Files.exists(target.file()) || names != null) {
                 fillDirectories(backup, last);
             } else {
@@ -94,6 +97,30 @@ public final class RestoreCommand extends ClusterCommand {
             return 0;
         } catch (IOException e) {
             throw new OperatorException("nothing was restored or checked: " + Failures.describe(e), e);
+        }
+    }
+
+    /** It goes by the cluster file that a restore would use. */
+    private void check(Restore backup, long last) throws IOException {
+        Restored restored = backup.verify(last);
+        describe("The backup is sound", restored);
+        if (backup.manifest().isPresent()) {
+            Manifest manifest = backup.manifest().get();
+            Optional<ClusterConfig> own = ownClusterFile().filter(cluster -> cluster.id() == manifest.clusterId());
+            restored.whyNotIn(own.isPresent() ? own.get() : manifest.cluster()).ifPresent(why -> {
+                throw new OperatorException(
+                        "a restore with " + (own.isPresent() ? target.file() : "the backup's cluster file")
+                                + " would be refused: " + why);
+            });
+        }
+    }
+
+    /** A backup can be checked by somebody who has no cluster file, or may not read it. */
+    private Optional<ClusterConfig> ownClusterFile() {
+        try {
+            return Optional.of(ClusterFile.read(target.file()));
+        } catch (ConfigException unusable) {
+            return Optional.empty();
         }
     }
 

@@ -9,7 +9,9 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import meridian.core.Core;
 import meridian.history.rows.RecordOutput;
 import meridian.history.rows.Recorder;
 import meridian.history.rows.Rows;
@@ -19,7 +21,8 @@ import meridian.operator.cli.ClusterCommand;
 import meridian.operator.history.LostRecords;
 import meridian.operator.history.Past;
 import meridian.platform.disk.OwnerOnly;
-import meridian.stream.log.SegmentReader;
+import meridian.replica.poison.StoredVotes;
+import meridian.stream.block.RecordCursor;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -65,7 +68,7 @@ public final class LostCommand extends ClusterCommand {
             for (LostRecords lost : losses) {
                 long lastKept = lost.first() - 1;
                 if (lastKept < past.head() && past.isOfThisHistory(lastKept, lost.previousDigest())) {
-                    execute(lost, past);
+                    execute(lost, past).ifPresent(unlisted::add);
                     report(lost);
                 } else {
                     unlisted.add("the records in " + lost.directory() + " do not follow on from record " + lastKept
@@ -92,22 +95,37 @@ public final class LostCommand extends ClusterCommand {
         });
     }
 
-    private void execute(LostRecords lost, Past past) throws IOException {
+    /** Returns why the list stops short, if it does. */
+    private Optional<String> execute(LostRecords lost, Past past) throws IOException {
         long lastKept = lost.first() - 1;
         RecordOutput output = new RecordOutput();
-        Recorder recorder = new Recorder(past.coreAt(lastKept, output), output, lastKept);
+        Core core = past.coreAt(lastKept, output);
+        Recorder recorder = new Recorder(core, output, lastKept);
         OwnerOnly.directory(destination);
         List.of(Table.ORDER_EVENTS, Table.FILLS, Table.TRANSFERS).forEach(this::sheetOf);
-        SegmentReader.replay(
-                lost.directory(),
-                lost.first(),
-                lost.last(),
-                (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
-                    recorder.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
-                    if (recorder.rowCount() >= ROWS_AT_A_TIME || sequence == lost.last()) {
-                        recorder.cut().tables().forEach(this::write);
-                    }
-                });
+        StoredVotes votes = new StoredVotes();
+        lost.forEachBlock(votes::note);
+        RecordCursor records = new RecordCursor();
+        AtomicLong next = new AtomicLong(lost.first());
+        Optional<String> shortfall = Optional.empty();
+        try {
+            lost.forEachBlock(block -> {
+                for (records.open(block, next.get()); records.hasNext(); next.incrementAndGet()) {
+                    votes.judgeNext(core, block.timelineId());
+                    records.deliver(recorder::onRecord, 1);
+                }
+                if (recorder.rowCount() >= ROWS_AT_A_TIME) {
+                    recorder.cut().tables().forEach(this::write);
+                }
+            });
+        } catch (OperatorException e) {
+            throw e;
+        } catch (RuntimeException | StackOverflowError | AssertionError e) {
+            shortfall = Optional.of("the lists end before record " + next + ", which throws " + e
+                    + ". If trading halted there, nobody has heard of a later one");
+        }
+        recorder.cut().tables().forEach(this::write);
+        return shortfall;
     }
 
     private void write(Table table, Rows rows) {

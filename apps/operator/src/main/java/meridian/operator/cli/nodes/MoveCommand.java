@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
@@ -56,16 +57,27 @@ public final class MoveCommand extends WitnessChanger {
 
     /** A snapshotter is ready while it has yet to fill a gap, and the venue's responses would be missing meanwhile. */
     private void awaitArchives(Cluster cluster) {
-        Await.until("the archives of " + siteName, ARCHIVES_PATIENCE, new WaitNotices(err()), () -> {
-            List<NodeStatus> snapshotters = cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER));
-            return snapshotters.stream()
-                    .filter(status -> status.node().site().equals(siteName))
-                    .filter(status -> !status.ready()
-                            || status.number("archive_replayable_gaps") > 0
-                            || snapshotters.stream().anyMatch(other -> couldCopy(status, other)))
-                    .findFirst()
-                    .map(status -> status.name() + " still lacks responses that the venue keeps");
-        });
+        Await.until(
+                "the archives of " + siteName,
+                ARCHIVES_PATIENCE,
+                new WaitNotices(err()),
+                () -> whyArchivesLack(
+                        siteName, cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER))));
+    }
+
+    /** While a snapshotter is silent, every gap counts as replayable in case it holds an older snapshot. Then only the archives can tell. */
+    static Optional<String> whyArchivesLack(String siteName, List<NodeStatus> snapshotters) {
+        boolean allAnswer = snapshotters.stream().allMatch(NodeStatus::answered);
+        boolean venueHasAnArchive = snapshotters.stream()
+                .anyMatch(status -> status.ready() && !status.node().site().equals(siteName));
+        return snapshotters.stream()
+                .filter(status -> status.node().site().equals(siteName))
+                .filter(status -> !status.ready()
+                        || ((allAnswer || !venueHasAnArchive) && status.number("archive_replayable_gaps") > 0)
+                        || snapshotters.stream().anyMatch(other -> couldCopy(status, other)))
+                .findFirst()
+                .map(status -> status.name() + " still lacks responses that the venue keeps"
+                        + NodeStatus.troubles(snapshotters));
     }
 
     private static boolean couldCopy(NodeStatus snapshotter, NodeStatus from) {
@@ -98,14 +110,21 @@ public final class MoveCommand extends WitnessChanger {
     private List<Change> stepsTo(ClusterConfig site, List<Integer> witnesses) {
         Deque<NodeConfig> joining = new ArrayDeque<>(site.firstWitnesses());
         joining.removeIf(node -> witnesses.contains(node.id()));
-        Deque<NodeConfig> leaving = new ArrayDeque<>(venue().cluster().config().nodes(NodeRole.MATCHING));
-        leaving.removeIf(node -> !witnesses.contains(node.id()) || node.site().equals(siteName));
+        Deque<Change> leaving = new ArrayDeque<>();
+        for (int id : witnesses) {
+            Optional<NodeConfig> listed = venue().cluster().config().node(id);
+            if (listed.isEmpty()) {
+                leaving.addFirst(new Change(id, "node " + id, false));
+            } else if (site.node(id).isEmpty()) {
+                leaving.add(new Change(listed.get(), false));
+            }
+        }
         List<Change> steps = new ArrayList<>();
         int count = witnesses.size();
         while (!joining.isEmpty() || !leaving.isEmpty()) {
             boolean joins = !joining.isEmpty()
                     && (leaving.isEmpty() || count <= site.firstWitnesses().size());
-            steps.add(new Change(joins ? joining.remove() : leaving.remove(), joins));
+            steps.add(joins ? new Change(joining.remove(), true) : leaving.remove());
             count += joins ? 1 : -1;
         }
         return steps;

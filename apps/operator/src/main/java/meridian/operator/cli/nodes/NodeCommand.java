@@ -22,6 +22,7 @@ import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ClusterId;
 import meridian.platform.config.ConfigException;
 import meridian.platform.config.DatabaseFile;
+import meridian.platform.config.VoterId;
 import meridian.platform.disk.DataFormat;
 import meridian.platform.disk.DirectoryInUse;
 import meridian.platform.disk.LinkedBackup;
@@ -72,6 +73,7 @@ public final class NodeCommand extends ClusterCommand {
         DataFormat.check(config.directory());
         requireFounded(cluster);
         ClusterId.check(config.directory(), cluster.id());
+        VoterId.check(config);
         String build = Distribution.current().buildId();
         LiveNode node = LiveNode.standalone(cluster, config, faultInjection);
         node.admin().fact("build", () -> build);
@@ -88,6 +90,7 @@ public final class NodeCommand extends ClusterCommand {
         if (Files.isWritable(config.directory())) {
             DataFormat.mark(config.directory(), node.diskRoom());
             ClusterId.claim(config.directory(), cluster.id());
+            VoterId.claim(config);
             LinkedBackup.separate(config.directory());
         } else {
             // Only a warning, since most replicas can serve without a disk.

@@ -90,6 +90,7 @@ public final class PromoteCommand extends ClusterCommand {
         }
         awaitStillRelays();
         Promotion promotion = promote();
+        awaitLeaderOf(Timelines.nameOf(promotion.timelineId()));
         reportLoss(promotion.lastSequence());
         awaitOutput(Timelines.nameOf(promotion.timelineId()), promotion.lastSequence());
         out().printf(
@@ -220,12 +221,23 @@ public final class PromoteCommand extends ClusterCommand {
         return answers;
     }
 
+    /** A sequencer answers before the promotion is on its disk. Only a leader shows that a majority has it there. */
+    private void awaitLeaderOf(String timeline) {
+        Await.until(siteName + " to elect a leader", PATIENCE, new WaitNotices(err()), () -> {
+            List<NodeStatus> sequencers = cluster.statuses(site.nodes(NodeRole.SEQUENCER));
+            return Await.unless(leadsIn(timeline, sequencers), UNFINISHED + NodeStatus.troubles(sequencers));
+        });
+    }
+
+    private static boolean leadsIn(String timeline, List<NodeStatus> statuses) {
+        return statuses.stream()
+                .anyMatch(status -> status.leads() && status.text("timeline").equals(timeline));
+    }
+
     private void awaitOutput(String timeline, long lastKept) {
         Await.until(siteName + " to give output", PATIENCE, new WaitNotices(err()), () -> {
             List<NodeStatus> statuses = cluster.statuses(site.nodes());
-            boolean leads = statuses.stream()
-                    .anyMatch(
-                            status -> status.leads() && status.text("timeline").equals(timeline));
+            boolean leads = leadsIn(timeline, statuses);
             boolean certifies = statuses.stream()
                     .anyMatch(status -> status.witnesses() && status.ready() && status.number("certified") > lastKept);
             boolean replicaIsDown =

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.Optional;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Cluster;
-import meridian.operator.cluster.WaitNotices;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.upgrade.Maintenance;
@@ -53,7 +52,8 @@ public final class UpgradeCommands {
         @Override
         public Integer call() {
             Cluster cluster = target.cluster();
-            return step(new Maintenance(cluster, Duration.ofSeconds(timeoutSeconds)), cluster.node(name));
+            return step(
+                    new Maintenance(cluster, Duration.ofSeconds(timeoutSeconds), err()::println), cluster.node(name));
         }
 
         abstract int step(Maintenance maintenance, NodeConfig node);
@@ -116,12 +116,20 @@ public final class UpgradeCommands {
 
     @Command(name = "snapshot", description = "Have the snapshotters save the state now, and wait for it.")
     public static final class Snapshot extends ClusterCommand {
+        @Option(
+                names = "--await-history",
+                description =
+                        "After a switch of rules or version, also wait until the SQL history has passed it, as a roll must.")
+        private boolean awaitsHistory;
+
         @Override
         public Integer call() {
-            Maintenance maintenance = new Maintenance(target.cluster(), Duration.ofMinutes(5));
-            out().printf(
-                            "There is a certified snapshot at sequence %d.%n",
-                            maintenance.takeSnapshot(new WaitNotices(err())));
+            Maintenance maintenance = new Maintenance(target.cluster(), Duration.ofMinutes(5), err()::println);
+            long sequence = maintenance.takeSnapshot();
+            out().printf("There is a certified snapshot at sequence %d.%n", sequence);
+            if (awaitsHistory && maintenance.lastSwitch() > 0) {
+                maintenance.awaitHistoryThrough(sequence);
+            }
             return 0;
         }
     }

@@ -30,7 +30,7 @@ abstract class WitnessChanger extends OperatorCommand {
 
     /** The core cannot know who is running, and a set without a working majority would stop all output. Returns the new set. */
     private List<Integer> apply(List<Integer> before, Change change) {
-        int id = change.node().id();
+        int id = change.id();
         List<Integer> after = new ArrayList<>(before);
         after.remove(Integer.valueOf(id));
         if (change.witness()) {
@@ -45,7 +45,7 @@ abstract class WitnessChanger extends OperatorCommand {
                 .toList();
         if (change.witness() && !ready.contains(id)) {
             throw new OperatorException(
-                    change.node().name() + " is not a matching replica that is ready" + NodeStatus.troubles(matching));
+                    change.name() + " is not a matching replica that is ready" + NodeStatus.troubles(matching));
         }
         long working = after.stream().filter(ready::contains).count();
         if (working <= after.size() / 2) {
@@ -55,7 +55,7 @@ abstract class WitnessChanger extends OperatorCommand {
         // A repeat of a removal must succeed, but a mistaken name must not pass for one.
         String removal = before.contains(id) ? " is no longer a witness" : " was not a witness";
         request(
-                change.node().name() + (change.witness() ? " is a witness" : removal),
+                change.name() + (change.witness() ? " is a witness" : removal),
                 operator -> operator.setWitness(id, change.witness(), before.size()),
                 Map.of(
                         RejectReason.InvalidField,
@@ -77,5 +77,10 @@ abstract class WitnessChanger extends OperatorCommand {
         return cluster.statuses(cluster.config().nodes(NodeRole.MATCHING));
     }
 
-    record Change(NodeConfig node, boolean witness) {}
+    /** A witness that is to go may have left the cluster file, and then has only its ID. */
+    record Change(int id, String name, boolean witness) {
+        Change(NodeConfig node, boolean witness) {
+            this(node.id(), node.name(), witness);
+        }
+    }
 }

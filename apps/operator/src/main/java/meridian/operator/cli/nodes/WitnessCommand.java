@@ -53,9 +53,9 @@ public final class WitnessCommand extends WitnessChanger {
         int before = left.size();
         for (Change change : changes) {
             if (change.witness()) {
-                left.add(change.node().id());
+                left.add(change.id());
             } else {
-                left.remove(change.node().id());
+                left.remove(change.id());
             }
         }
         if (left.size() < Math.min(before, 3) && !fewerThanThree) {

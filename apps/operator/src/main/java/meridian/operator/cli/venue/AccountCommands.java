@@ -2,6 +2,7 @@ package meridian.operator.cli.venue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import meridian.operator.venue.NewPassword;
 import meridian.platform.NodeConfig;
 import meridian.protocol.Credential;
 import meridian.protocol.StaffRole;
+import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -120,7 +122,12 @@ public final class AccountCommands {
             if (kind != SessionKind.Operator) {
                 throw new OperatorException("--roles needs --kind operator");
             }
-            venue().request(operator -> open(operator, credentialFor(kind, Credential.newPassword())));
+            sequenceOf(
+                    operator -> open(operator, credentialFor(kind, Credential.newPassword())),
+                    Map.of(
+                            RejectReason.AlreadyExists,
+                            "there is a session " + newSessionId
+                                    + ". If this command was interrupted, finish with 'meridian set-roles' and then 'meridian change-password'"));
             try {
                 sequenceOf(operator -> operator.setRoles(newSessionId, roles), SetRolesCommand.EXPLANATIONS);
             } catch (OperatorException e) {
