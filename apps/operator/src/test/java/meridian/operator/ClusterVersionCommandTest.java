@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
@@ -89,6 +90,12 @@ class ClusterVersionCommandTest {
             Shell.succeed(directory, "cluster-version --finalise " + NEXT);
             awaitVersion(directory, NEXT + " is active, and final");
             assertThatTheOldReleaseStartsNowhere(cluster, next);
+            assertThat(CompletableFuture.supplyAsync(
+                            () -> Shell.on(directory, "backup --continuous --to " + home.resolve("backup"))
+                                    .output()))
+                    .succeedsWithin(TIMEOUT)
+                    .asString()
+                    .contains("cluster version " + NEXT + " is final, and this release lacks it");
             Shell.succeed(directory, "snapshot");
             assertThat(Shell.on(directory, "cluster-version --roll-back").output())
                     .contains("nothing to roll back");

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import meridian.operator.cluster.Await;
 import meridian.operator.local.Distribution;
+import meridian.operator.local.Jvm;
 import meridian.operator.local.Launch;
 import meridian.operator.local.Layout;
 import meridian.operator.local.LocalCluster;
@@ -221,6 +222,41 @@ class ReleaseUpgradeTest {
         cluster.awaitReady(PATIENCE);
     }
 
+    private void finaliseOnlyOnceTheOldBackupHasGone() throws IOException {
+        String finalise = "cluster-version --finalise " + version;
+        Path place = cluster.directory().resolve("old-backup");
+        Process backup = Jvm.process(
+                        older,
+                        List.of("-XX:TieredStopAtLevel=1"),
+                        Main.class,
+                        List.of(
+                                "backup",
+                                "--continuous",
+                                "--every=1",
+                                "--to=" + place,
+                                "--cluster=" + cluster.directory()))
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
+        try {
+            Await.until(
+                    "the backup",
+                    PATIENCE,
+                    () -> Await.unless(Files.exists(place.resolve("stream")), "it has stored nothing"));
+            assertThat(Shell.on(cluster.directory(), finalise).output())
+                    .contains("tool of the older release is connected");
+        } finally {
+            backup.destroyForcibly();
+        }
+        Await.until(
+                "its links to close",
+                PATIENCE,
+                () -> cluster.cluster().statuses(cluster.config().nodes()).stream()
+                        .flatMap(node -> node.texts("older_tools").stream())
+                        .findAny());
+        meridian(finalise);
+    }
+
     private void goForwardForGood() throws IOException {
         if (IN_FULL) {
             new RollingUpgrade(cluster, newer, line -> {
@@ -234,7 +270,7 @@ class ReleaseUpgradeTest {
         }
         assertThat(activate().status()).isZero();
         new NewOrderTypes(cluster.venue()).close();
-        meridian("cluster-version --finalise " + version);
+        finaliseOnlyOnceTheOldBackupHasGone();
         if (newerHome != null && newerHome.endsWith("next-version")) {
             outside.run(newerHome, "badge-account " + ExampleVenue.ALICE + " 7");
         }

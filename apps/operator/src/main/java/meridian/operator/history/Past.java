@@ -118,7 +118,7 @@ public final class Past implements Rerun.Records, AutoCloseable {
         if (answers.isEmpty()) {
             throw new OperatorException("no relay answers");
         }
-        answers.forEach(Past::requireItsVersion);
+        answers.forEach(relay -> requireFinalVersion(relay.number("format_version")));
         List<NodeStatus> candidates = withoutSuperseded(answers);
         return Stream.of("timeline_current", "stream_trusted")
                 .map(gauge -> candidates.stream()
@@ -143,9 +143,8 @@ public final class Past implements Rerun.Records, AutoCloseable {
         return byPromotions.get(Collections.max(byPromotions.keySet()));
     }
 
-    /** Its link would be refused, which would look as if it lacked the records. */
-    private static void requireItsVersion(NodeStatus relay) {
-        long version = relay.number("format_version");
+    /** A relay's link would be refused, which would look as if it lacked the records. */
+    public static void requireFinalVersion(long version) {
         if (version > KnownVersions.ALL.newest()) {
             throw new OperatorException("cluster version " + version
                     + " is final, and this release lacks it; use the release that the nodes run");

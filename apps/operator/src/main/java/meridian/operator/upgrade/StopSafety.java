@@ -153,6 +153,35 @@ public record StopSafety(List<NodeStatus> statuses) {
                 .findFirst();
     }
 
+    /** The disks of nodes that stand by limit nothing. They would with these members, and so would those of their site's relays. */
+    public Optional<String> whyDisksRuleOut(List<String> members) {
+        List<NodeStatus> after = ofRole(NodeRole.SEQUENCER).stream()
+                .filter(status -> members.contains(status.name()))
+                .toList();
+        List<NodeStatus> relays =
+                relaysBeside(Cluster.leaderAmong(statuses).stream().toList());
+        List<NodeStatus> relaysAfter = relaysBeside(after);
+        return whyDisksGetWorse(
+                        diskLevel(answering(sequencers()), voters() / 2 + 1), answering(after), after.size() / 2 + 1)
+                .or(() -> relaysAfter.containsAll(relays)
+                        ? Optional.empty()
+                        : whyDisksGetWorse(
+                                diskLevel(answering(relays), (relays.size() + 1) / 2),
+                                answering(relaysAfter),
+                                (relaysAfter.size() + 1) / 2));
+    }
+
+    private List<NodeStatus> relaysBeside(List<NodeStatus> sequencers) {
+        return ofRole(NodeRole.RELAY).stream()
+                .filter(relay ->
+                        sequencers.stream().anyMatch(each -> each.node().sharesASiteWith(relay.node())))
+                .toList();
+    }
+
+    private static List<NodeStatus> answering(List<NodeStatus> nodes) {
+        return nodes.stream().filter(NodeStatus::answered).toList();
+    }
+
     /** A witness that is down cannot say that it is one, so the replica that is furthest on is asked. */
     private List<NodeStatus> witnesses() {
         List<Integer> ids = NodeStatus.witnessIds(statuses);
@@ -198,13 +227,19 @@ public record StopSafety(List<NodeStatus> statuses) {
                 .filter(NodeStatus::answered)
                 .filter(lost.or(NodeStatus::ready).or(status -> status.number("disk_level") > 0))
                 .toList();
-        List<NodeStatus> left = running.stream().filter(lost.negate()).toList();
+        return whyDisksGetWorse(
+                diskLevel(running, needed),
+                running.stream().filter(lost.negate()).toList(),
+                needed);
+    }
+
+    private static Optional<String> whyDisksGetWorse(long presentLevel, List<NodeStatus> left, int needed) {
         String names = left.stream()
                 .filter(status -> status.number("disk_level") > 0)
                 .map(NodeStatus::name)
                 .collect(Collectors.joining(", "));
         return Await.unless(
-                diskLevel(left, needed) <= diskLevel(running, needed),
+                diskLevel(left, needed) <= presentLevel,
                 "the venue would depend on nodes that are short of disk: " + names);
     }
 

@@ -228,6 +228,27 @@ class StopSafetyTest {
                 .isEqualTo("only 2 of 5 sequencers would be ready; the cluster file lacks 2 of them");
     }
 
+    @Test
+    void noMembersAreChosenWhoseDisksOrRelaysWouldLimitTheVenue() {
+        var members = json("sequencer-a").put("leader", 1).putArray("members");
+        Stream.of("a", "b", "c").forEach(machine -> members.add("sequencer-" + machine));
+        for (NodeRole role : List.of(NodeRole.SEQUENCER, NodeRole.RELAY)) {
+            NodeConfig node = new NodeConfig(
+                    900, "west-" + role.label(), Set.of(role), "w", "w", "w", 1, Path.of("w"), "", "west");
+            statuses.put(node.name(), new NodeStatus(node, json("sequencer-b").deepCopy()));
+        }
+        StopSafety safety = new StopSafety(List.copyOf(statuses.values()));
+        assertThat(safety.whyDisksRuleOut(List.of("west-sequencer"))).isEmpty();
+
+        for (String name : List.of("west-relay", "west-sequencer")) {
+            json(name).put("disk_level", 2);
+            assertThat(safety.whyDisksRuleOut(List.of("west-sequencer")).orElse(""))
+                    .endsWith("short of disk: " + name);
+        }
+        assertThat(safety.whyDisksRuleOut(List.of("sequencer-a", "sequencer-b", "west-sequencer")))
+                .isEmpty();
+    }
+
     private Stream<String> nextToStop(int mostSpares, String... waiting) {
         List<NodeConfig> nodes =
                 Stream.of(waiting).map(name -> statuses.get(name).node()).toList();

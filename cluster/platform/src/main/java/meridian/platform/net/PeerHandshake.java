@@ -22,6 +22,7 @@ public final class PeerHandshake implements LinkHandler {
     private final LinkMessages messages = new LinkMessages();
     private int toldVersion;
     private boolean greeted;
+    private Runnable onToolGone = () -> {};
 
     /** Who is at this end. The methods are called on the link's thread, and by default describe a tool. */
     public interface Identity {
@@ -41,6 +42,14 @@ public final class PeerHandshake implements LinkHandler {
 
         /** Another node of the cluster knows of a later final version, which this binary may lack. */
         default void onLaterFinalVersion(int version, int peerId) {}
+
+        /** This binary lacks a version that is final, so no node will speak to it again. */
+        default void onOutdated(int finalVersion) {}
+
+        /** A tool of the release before has connected, and has not left until the result is run. */
+        default Runnable onOlderTool(String host) {
+            return () -> {};
+        }
 
         /** @param event the kind of event by which a node reports it */
         default void onRefusal(String event, String why) {}
@@ -90,6 +99,7 @@ public final class PeerHandshake implements LinkHandler {
 
     @Override
     public void onClose(Link link, String reason) {
+        onToolGone.run();
         handler.onClose(link, reason);
     }
 
@@ -122,9 +132,17 @@ public final class PeerHandshake implements LinkHandler {
                     link,
                     "other_version",
                     binaries + ", but version " + finalVersion + " is final. Upgrade the older one");
+            if (finalVersion > own.newestVersion()) {
+                own.onOutdated(finalVersion);
+            }
         } else if (Math.abs(own.newestVersion() - other.newestVersion()) > 1) {
             refuse(link, "other_version", binaries + ". A release runs only beside the one before it");
         } else {
+            if (!greeted
+                    && other.clusterId() == ClusterConfig.NOT_FOUNDED
+                    && other.newestVersion() < own.newestVersion()) {
+                onToolGone = own.onOlderTool(link.remoteAddress().getHostString());
+            }
             greeted = true;
             if (other.takesCompressed() != 0
                     && (link.remoteAddress().isUnresolved() || network.isRemote(link.remoteAddress()))) {

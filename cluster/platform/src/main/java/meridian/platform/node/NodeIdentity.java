@@ -1,6 +1,9 @@
 package meridian.platform.node;
 
 import java.io.IOException;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,11 +21,13 @@ final class NodeIdentity implements PeerHandshake.Identity {
     private final Node node;
     private final AtomicInteger finalVersion;
     private final AtomicLong reportDueNanos;
+    private final Queue<String> olderTools = new ConcurrentLinkedQueue<>();
 
     NodeIdentity(Node node) {
         this.node = node;
         finalVersion = new AtomicInteger(DataFormat.finalVersion(node.config().directory()));
         reportDueNanos = new AtomicLong(node.clock().nanoTime());
+        node.admin().fact("older_tools", () -> Set.copyOf(olderTools));
         node.admin().gauge("format_version", "The cluster version of this node's links and files", finalVersion::get);
     }
 
@@ -64,6 +69,12 @@ final class NodeIdentity implements PeerHandshake.Identity {
         } catch (IOException e) {
             node.admin().event("format_unmarked", 0, "its 'format' file cannot be written: " + e);
         }
+    }
+
+    @Override
+    public Runnable onOlderTool(String host) {
+        olderTools.add(host);
+        return () -> olderTools.remove(host);
     }
 
     @Override

@@ -13,6 +13,8 @@ import meridian.operator.history.Past;
 import meridian.platform.ClusterConfig;
 import meridian.platform.config.TextFile;
 import meridian.platform.net.NettyNetwork;
+import meridian.platform.net.Network;
+import meridian.platform.net.PeerHandshake;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,6 +33,8 @@ public final class BackupCommand extends ClusterCommand {
 
     @ArgGroup(exclusive = false)
     private Continuous continuous;
+
+    private volatile int lackedVersion;
 
     private static final class Continuous {
         @Option(
@@ -62,8 +66,7 @@ public final class BackupCommand extends ClusterCommand {
     public Integer call() {
         ClusterConfig cluster = target.cluster().config();
         try (Place place = Place.named(to, System.getenv())) {
-            Backup backup = new Backup(
-                    cluster, TextFile.read(target.file()), () -> new NettyNetwork(Past.nodeIdentity(cluster)), place);
+            Backup backup = new Backup(cluster, TextFile.read(target.file()), () -> newNetwork(cluster), place);
             if (continuous == null || !continuous.on) {
                 Manifest taken = backup.takeOnce();
                 out().printf(
@@ -77,8 +80,20 @@ public final class BackupCommand extends ClusterCommand {
             }
             return 0;
         } catch (IOException e) {
+            Past.requireFinalVersion(lackedVersion);
             throw new OperatorException("the backup is not up to date: " + Failures.describe(e), e);
         }
+    }
+
+    /** A continuous backup makes new links every few seconds. It ends here, so that a service manager starts the newer release. */
+    private Network newNetwork(ClusterConfig cluster) {
+        Past.requireFinalVersion(lackedVersion);
+        return new NettyNetwork(Past.nodeIdentity(cluster)).of(new PeerHandshake.Identity() {
+            @Override
+            public void onOutdated(int finalVersion) {
+                lackedVersion = finalVersion;
+            }
+        });
     }
 
     private void keepUp(Backup backup) throws IOException {

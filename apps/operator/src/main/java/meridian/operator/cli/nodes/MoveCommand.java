@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
@@ -39,6 +40,10 @@ public final class MoveCommand extends WitnessChanger {
                         .toList(),
                 PATIENCE,
                 () -> {});
+        whyHeapsAreTooSmall(siteName, cluster.statuses(cluster.config().replicas()))
+                .ifPresent(why -> {
+                    throw new OperatorException(why);
+                });
         awaitArchives(cluster);
         venue().operator().close(); // A wrong password must not leave the venue half moved.
 
@@ -53,6 +58,22 @@ public final class MoveCommand extends WitnessChanger {
         awaitSessions(cluster);
         out().printf("%s is the venue, and the other site stands by.%n", siteName);
         return 0;
+    }
+
+    /** The smallest heap at the venue's site limits its state to two fifths of that, and a standby's limits nothing. */
+    static Optional<String> whyHeapsAreTooSmall(String siteName, List<NodeStatus> replicas) {
+        long smallestNow = replicas.stream()
+                .filter(status -> status.ready() && status.number("standby") == 0)
+                .mapToLong(status -> status.number("heap_max_bytes"))
+                .min()
+                .orElse(0);
+        return replicas.stream()
+                .filter(status ->
+                        status.node().site().equals(siteName) && status.number("heap_max_bytes") < smallestNow)
+                .filter(status -> 5 * status.number("footprint_bytes") > 2 * status.number("heap_max_bytes"))
+                .map(status -> "the heap of " + status.name()
+                        + " is too small for the venue's state, so orders would get VenueFull")
+                .findFirst();
     }
 
     /** A snapshotter is ready while it has yet to fill a gap, and the venue's responses would be missing meanwhile. */

@@ -14,6 +14,7 @@ import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.operator.upgrade.Maintenance;
 import meridian.operator.upgrade.QuorumChange;
+import meridian.operator.upgrade.StopSafety;
 import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminClient;
 import picocli.CommandLine.Command;
@@ -79,9 +80,10 @@ public final class SequencerCommands {
         /** A leader says every so often how far it has got. If it dies or hands over, the next is asked to go on. */
         private static NodeStatus change(
                 Cluster cluster, NodeStatus firstLeader, List<String> members, PrintWriter out) {
-            new Maintenance(cluster, Duration.ZERO)
-                    .safety()
-                    .whyDrainsRuleOut(members.stream().map(String::strip).toList())
+            StopSafety safety = new Maintenance(cluster, Duration.ZERO).safety();
+            List<String> names = members.stream().map(String::strip).toList();
+            safety.whyDrainsRuleOut(names)
+                    .or(() -> safety.whyDisksRuleOut(names))
                     .ifPresent(why -> {
                         throw new OperatorException(why);
                     });

@@ -65,6 +65,9 @@ public final class ClusterVersionCommand extends OperatorCommand {
                             "all are behind"));
         }
         List<NodeStatus> nodes = cluster.statuses(cluster.config().nodes());
+        if (change != null && change.finalise != null) {
+            refuseOlderTools(change.finalise, nodes);
+        }
         if (change == null) {
             return show(nodes);
         }
@@ -138,6 +141,20 @@ public final class ClusterVersionCommand extends OperatorCommand {
             out().printf("Cluster version %d is active (sequence %d).%n", version, WindDown.to(version, operator));
         }
         return 0;
+    }
+
+    /** A backup of release 0.4.0 would neither end nor copy anything more. It keeps a link to a relay, which is how it shows. */
+    private static void refuseOlderTools(int version, List<NodeStatus> nodes) {
+        List<String> hosts = nodes.stream()
+                .filter(node ->
+                        node.number("cluster_version_max") == version && node.number("format_version") < version)
+                .flatMap(node -> node.texts("older_tools").stream())
+                .distinct()
+                .toList();
+        if (!hosts.isEmpty()) {
+            throw new OperatorException("a continuous backup or another tool of the older release is connected from "
+                    + String.join(", ", hosts) + ", and would be shut out. Restart it on the new release first");
+        }
     }
 
     private int setVersion(int version) {

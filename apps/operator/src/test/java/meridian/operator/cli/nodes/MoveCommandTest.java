@@ -34,6 +34,25 @@ class MoveCommandTest {
                 .contains("east-risk: does not answer");
     }
 
+    @Test
+    void aSmallerHeapMustHoldTheState() {
+        assertThat(MoveCommand.whyHeapsAreTooSmall("west", List.of(withHeap("east", 4_000), withHeap("west", 2_500))))
+                .isEmpty();
+        assertThat(MoveCommand.whyHeapsAreTooSmall("west", List.of(withHeap("east", 4_000), withHeap("west", 2_400))))
+                .isPresent();
+    }
+
+    private static NodeStatus withHeap(String site, long bytes) {
+        return new NodeStatus(
+                snapshotter(site, 0, 0).node(),
+                JsonNodeFactory.instance
+                        .objectNode()
+                        .put("ready", true)
+                        .put("standby", site.equals("west") ? 1 : 0)
+                        .put("footprint_bytes", 1_000)
+                        .put("heap_max_bytes", bytes));
+    }
+
     private static NodeStatus snapshotter(String site, long archivedAfter, int replayableGaps) {
         return new NodeStatus(
                 new NodeConfig(
