@@ -18,7 +18,7 @@ The command prints the number once a sequencer leads in the new timeline, which 
 
 ## Test
 
-`TroubledPromotionTest.aMoveDropsAnUnlistedWitnessAnUpgradeTakesInTheStandbyAndAPromotionSpeaksOnceItIsSafe`.
+`TroubledPromotionTest.eachCommandOfAMoveAndAPromotionDoesItsWholeJob`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It passes over only those at the leader's site.
 
 ## Test
 
-`TroubledPromotionTest.aMoveDropsAnUnlistedWitnessAnUpgradeTakesInTheStandbyAndAPromotionSpeaksOnceItIsSafe`.
+`TroubledPromotionTest.eachCommandOfAMoveAndAPromotionDoesItsWholeJob`.
 
 ## Cost
 

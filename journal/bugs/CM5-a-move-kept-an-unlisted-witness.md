@@ -18,7 +18,7 @@ They are taken from the venue. One that the file lacks goes first, by its ID.
 
 ## Test
 
-`TroubledPromotionTest.aMoveDropsAnUnlistedWitnessAnUpgradeTakesInTheStandbyAndAPromotionSpeaksOnceItIsSafe`.
+`TroubledPromotionTest.eachCommandOfAMoveAndAPromotionDoesItsWholeJob`.
 
 ## Cost
 

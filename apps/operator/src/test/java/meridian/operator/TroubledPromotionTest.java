@@ -11,6 +11,7 @@ import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,7 @@ import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.LocalCluster;
+import meridian.operator.upgrade.Maintenance;
 import meridian.operator.upgrade.RollingUpgrade;
 import meridian.platform.NodeConfig;
 import meridian.platform.config.ClusterFile;
@@ -75,13 +77,23 @@ class TroubledPromotionTest {
     }
 
     @Test
-    void aMoveDropsAnUnlistedWitnessAnUpgradeTakesInTheStandbyAndAPromotionSpeaksOnceItIsSafe() throws IOException {
+    void eachCommandOfAMoveAndAPromotionDoesItsWholeJob() throws IOException {
         LocalCluster west = sites.at(WEST);
         Path shorter = west.directory().resolve("shorter.toml");
         ClusterFile.write(west.config(), shorter);
         String witness = "id = " + west.cluster().node("east-matching-3").id() + "\n";
         Files.writeString(shorter, Files.readString(shorter).replace(witness, "id = 99\n"));
         SoftAssertions all = new SoftAssertions();
+
+        sites.at(EAST).process("east-risk-1").kill();
+        all.assertThatThrownBy(() -> new Maintenance(west.cluster(), Duration.ofSeconds(5)).takeSnapshot())
+                .isInstanceOf(OperatorException.class);
+        sites.startUntilReady(EAST);
+        sites.startUntilReady(WEST);
+
+        sites.succeed(WEST, "open-session 70 --kind operator --roles markets");
+        all.assertThat(Shell.on(shorter, "move west --as 70").output()).contains("NotPermitted");
+        all.assertThat(sites.succeed(WEST, "members")).doesNotContain(WEST);
 
         Shell.succeed(shorter, "move west");
         all.assertThat(sites.succeed(WEST, "witness")).doesNotContain(EAST);

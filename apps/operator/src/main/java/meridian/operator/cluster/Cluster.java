@@ -135,6 +135,13 @@ public final class Cluster {
         return leaderAmong(statuses(config.nodes(NodeRole.SEQUENCER)));
     }
 
+    /** The nodes at the leader's site, or all of them if there is one site or no leader. */
+    public ClusterConfig venuesSite() {
+        return config.hasStandby()
+                ? leader().map(leader -> config.site(leader.node().site())).orElse(config)
+                : config;
+    }
+
     /** A deposed leader may not know it yet, so the claim with the highest term counts. */
     public static Optional<NodeStatus> leaderAmong(List<NodeStatus> sequencers) {
         return sequencers.stream()

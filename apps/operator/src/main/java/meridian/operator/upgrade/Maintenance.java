@@ -230,9 +230,9 @@ public record Maintenance(Cluster cluster, Duration patience, Consumer<String> p
                         .findFirst());
     }
 
-    /** The newest snapshot that any running snapshotter has written since it started, or 0. */
+    /** The newest snapshot that any running snapshotter of the venue's site has written since it started, or 0. */
     public long newestSnapshot() {
-        return cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER)).stream()
+        return cluster.statuses(cluster.venuesSite().nodes(NodeRole.SNAPSHOTTER)).stream()
                 .mapToLong(status -> status.number("snapshot"))
                 .max()
                 .orElse(0);

@@ -10,12 +10,16 @@ import java.util.stream.Collectors;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
+import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 
 /** An operator's wish for a snapshot. Snapshotters that take turns leave a marker to whoever asked for it, so if one drops out, another is asked. */
 final class SnapshotRequest {
     private final Cluster cluster;
+    /** A standby's snapshot, or an abandoned site's, is of no use to a replica of the venue that restarts. */
+    private final ClusterConfig site;
+
     private final long after;
     private final Set<NodeConfig> failed = new HashSet<>();
     private final Set<NodeConfig> answering = new HashSet<>();
@@ -24,7 +28,8 @@ final class SnapshotRequest {
 
     SnapshotRequest(Cluster cluster) {
         this.cluster = cluster;
-        List<NodeStatus> replicas = cluster.statuses(cluster.config().replicas());
+        site = cluster.venuesSite();
+        List<NodeStatus> replicas = cluster.statuses(site.replicas());
         replicas.stream().filter(NodeStatus::answered).forEach(status -> answering.add(status.node()));
         NodeStatus furthest = replicas.stream()
                 .filter(status -> status.ready() && status.node().has(NodeRole.MATCHING))
@@ -36,7 +41,7 @@ final class SnapshotRequest {
     }
 
     Optional<String> whyNotMet() {
-        List<NodeStatus> snapshotters = cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER));
+        List<NodeStatus> snapshotters = cluster.statuses(site.nodes(NodeRole.SNAPSHOTTER));
         long lastFailure = 0;
         for (NodeStatus status : snapshotters) {
             newest = Math.max(newest, status.number("snapshot"));

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
@@ -14,6 +15,7 @@ import meridian.operator.cluster.WaitNotices;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -45,7 +47,13 @@ public final class MoveCommand extends WitnessChanger {
                     throw new OperatorException(why);
                 });
         awaitArchives(cluster);
-        venue().operator().close(); // A wrong password must not leave the venue half moved.
+        // A wrong password or role must not leave the venue half moved. A sequencer is no witness, so this changes
+        // nothing.
+        int noWitness = site.nodes(NodeRole.SEQUENCER).get(0).id();
+        int present = witnessIds().size();
+        sequenceOf(
+                operator -> operator.setWitness(noWitness, false, present),
+                Map.of(RejectReason.InvalidField, "somebody is changing the witnesses; give the command again"));
 
         List<String> sequencers =
                 site.nodes(NodeRole.SEQUENCER).stream().map(NodeConfig::name).toList();
