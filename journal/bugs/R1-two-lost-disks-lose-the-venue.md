@@ -1,6 +1,6 @@
 # R1: Losing the two snapshotters' disks lost the venue, although three witnesses held its state
 
-Status: partly fixed.
+Status: partly fixed. No rule can be right while one core is the only copy of the state, as the last two sections show.
 
 Found by: a model's review of replicas and delivery, at c2afe8e.
 
@@ -74,6 +74,8 @@ What is left is a survivor with no certified snapshot of its own, so that its co
 Take two runs in which all other replicas lose their disks just after record N. In one the survivor has applied N rightly. In the other it misread N, and its seals and hashes agree with what it read.
 Nothing that is left differs between the two but that state, and there is no earlier state from which to apply N again. So a rule that goes on in the first run gives wrong answers in the second, which is
 `aSurvivorThatHasGoneWrongDoesNotBecomeTheMajority`. Only a second, older copy of the state tells them apart, and that is what the reserve is. Holding it in memory too would take most of another heap in every replica.
+It would also only move the limit, since the same fault can spoil that copy or end its process. The witnesses' hashes do not help either. They stop at the last record that a majority attested, and the survivor's core is beyond it.
+A core that waited for the witnesses before each record would never be beyond it, but a witness cannot wait for itself.
 
 ## Still open
 
