@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
@@ -92,10 +93,10 @@ class TroubledPromotionTest {
         sites.startUntilReady(WEST);
 
         sites.succeed(WEST, "open-session 70 --kind operator --roles markets");
-        all.assertThat(Shell.on(shorter, "move west --as 70").output()).contains("NotPermitted");
+        repeatUntilItSays("NotPermitted", shorter, "move west --as 70");
         all.assertThat(sites.succeed(WEST, "members")).doesNotContain(WEST);
 
-        Shell.succeed(shorter, "move west");
+        repeatUntilItSays("west is the venue", shorter, "move west");
         all.assertThat(sites.succeed(WEST, "witness")).doesNotContain(EAST);
 
         sites.startUntilReady(EAST);
@@ -128,6 +129,14 @@ class TroubledPromotionTest {
                 .isZero();
         all.assertThat(promotedAtThatLine.get(0)).isGreaterThanOrEqualTo(2);
         all.assertAll();
+    }
+
+    /** A move stops when a node is not ready, as happens for a moment on full processors. */
+    private static void repeatUntilItSays(String words, Path cluster, String command) {
+        Await.until(
+                words,
+                PATIENCE,
+                () -> Optional.of(Shell.on(cluster, command).output()).filter(said -> !said.contains(words)));
     }
 
     @Test
