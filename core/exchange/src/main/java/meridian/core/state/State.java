@@ -31,6 +31,7 @@ public final class State {
     public final Logins logins = store.add(new Logins(store));
     public final ClearingSessions clearingSessions = store.add(new ClearingSessions(store));
     public final FixOrigins fixOrigins = store.add(new FixOrigins(store, passing));
+    public final RecoveryNotices recoveryNotices = store.add(new RecoveryNotices(this));
     public final Listeners listeners = new Listeners(accounts, sessions, logins);
     public final StreamEnds responseEnds = store.add(StreamEnds.named("responseEnds", store, timelines));
     public final RequestEnds requestEnds = store.add(new RequestEnds(this));
@@ -47,6 +48,7 @@ public final class State {
     public final Stops stops = store.add(new Stops(store, orderAttributes, stopQueues));
     public final Pairs pairs = store.add(new Pairs(store, orderAttributes));
     public final Expiries expiries = store.add(new Expiries(this));
+    public final ReleasedStops releasedStops = store.add(new ReleasedStops(this));
     public final Orders orders = store.add(new Orders(this));
     public final Tags tags = store.add(new Tags(this));
     public final Nonces nonces = store.add(new Nonces(this));

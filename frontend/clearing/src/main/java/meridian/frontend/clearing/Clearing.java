@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 import meridian.client.SessionConfig;
 import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
@@ -22,6 +23,7 @@ import meridian.platform.Admin;
 import meridian.platform.Allowance;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
+import meridian.platform.Setting;
 import meridian.platform.net.Link;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
@@ -70,6 +72,7 @@ public final class Clearing extends FrontEnd {
             new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + ClearingLogonEncoder.BLOCK_LENGTH]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final List<Engine> allEngines = new ArrayList<>();
+    private final List<LongPredicate> finishing = new ArrayList<>();
     private final Admin admin;
     private final AtomicLong reportsRejected = new AtomicLong();
     private final AtomicLong firmsAhead = new AtomicLong();
@@ -143,7 +146,13 @@ public final class Clearing extends FrontEnd {
             ticketsRenewedNanos = nowNanos;
             allEngines.forEach(engine -> engine.renewTicket(replicas()));
         }
+        finishing.removeIf(isDone -> isDone.test(nowNanos));
         return ingress.poll(nowNanos);
+    }
+
+    @Override
+    protected boolean hasWorkLeft() {
+        return !finishing.isEmpty();
     }
 
     @Override
@@ -204,6 +213,7 @@ public final class Clearing extends FrontEnd {
                         .senderCompId(logon.compId())
                         .resets(logon.resets() ? Flag.Yes : Flag.No)
                         .firstUnseen(checked.lastResponse() + 1)
+                        .sendingTime(logon.sentEpochMilli())
                         .passwordMark(checked.passwordMark()));
     }
 
@@ -218,28 +228,20 @@ public final class Clearing extends FrontEnd {
     }
 
     /** Tells the core which number of the stream the engine expects. Returns the token that will show it to have heard. */
-    long resume(Engine engine, long logon, long expected) {
-        submit(
-                engine,
-                begin(new ClearingResumeEncoder())
-                        .sessionId(engine.sessionId)
-                        .token(++lastToken)
-                        .logon(logon)
-                        .expected(expected)
-                        .toldOfLoss(Flag.No));
+    long resume(Engine engine, Logon logon, long answer, long expected) {
+        submit(engine, beginResume(engine, answer).expected(expected).program(logon.program()));
         return lastToken;
     }
 
-    /** The core bars every reset until it has this, so a Logon whose answer nobody awaits does not use the notice up. */
-    void onToldOfLoss(Engine engine) {
-        submit(
-                engine,
-                begin(new ClearingResumeEncoder())
-                        .sessionId(engine.sessionId)
-                        .token(0)
-                        .logon(0)
-                        .expected(0)
-                        .toldOfLoss(Flag.Yes));
+    /** The core bars every reset until it has this, so a Logon whose answer nobody awaits does not use the refusal up. */
+    void onToldOfLoss(Engine engine, Logon logon) {
+        submit(engine, beginResume(engine, 0).toldOfLoss(Flag.Yes).program(logon.program()));
+    }
+
+    /** Tells the core that a trader's engine has read of the loss. Returns the token that will show it to have heard. */
+    long onHeardOfLoss(Engine engine, long answer) {
+        submit(engine, beginResume(engine, answer).heardOfLoss(Flag.Yes));
+        return lastToken;
     }
 
     RequestRoom requestRoom() {
@@ -258,6 +260,16 @@ public final class Clearing extends FrontEnd {
     Session openOrderSession(LoginClaim claim, SessionListener listener) {
         List<InetSocketAddress> desks = node.cluster().serviceAddresses(NodeRole.ORDERS);
         return new Session(network, clock(), new SessionConfig(desks, claim.sessionId(), claim.password()), listener);
+    }
+
+    /** If this process hangs, cancel-on-disconnect must act as soon as it does for a front end for orders. That leaves time to sequence it. */
+    long silenceLimitMillis() {
+        return node.cluster().get(Setting.GATEWAY_TIMEOUT_MS) * 9 / 10;
+    }
+
+    /** For work that outlives its connection. It is given the time in each cycle. */
+    void pollUntilDone(LongPredicate isDone) {
+        finishing.add(isDone);
     }
 
     boolean takesOrders() {
@@ -280,6 +292,17 @@ public final class Clearing extends FrontEnd {
 
     private <E extends MessageEncoderFlyweight> E begin(E encoder) {
         return Envelope.begin(encoder, header, request, 0);
+    }
+
+    private ClearingResumeEncoder beginResume(Engine engine, long answer) {
+        return begin(new ClearingResumeEncoder())
+                .sessionId(engine.sessionId)
+                .token(++lastToken)
+                .logon(answer)
+                .expected(0)
+                .toldOfLoss(Flag.No)
+                .heardOfLoss(Flag.No)
+                .program(0);
     }
 
     private void submit(Engine engine, MessageEncoderFlyweight message) {

@@ -507,7 +507,7 @@ final class Outputs {
         }
     }
 
-    void clearingLogonAnswered(Session session, long token, Flag accepted, LogonBar bar) {
+    void clearingLogonAnswered(Session session, long token, Flag accepted, LogonBar bar, long setBack) {
         tellEngine(
                 session,
                 new ClearingLogonAnsweredEncoder()
@@ -519,11 +519,15 @@ final class Outputs {
                         .reportNumber(session.firm.reports)
                         .received(session.received)
                         .resumeLimit(session.resumeLimit)
-                        .reportsKept(bar == LogonBar.HistoryLost ? session.firstLostReport - 1 : session.reportsKept)
+                        .reportsKept(
+                                bar == LogonBar.HistoryLost || bar == LogonBar.LossUnconfirmed
+                                        ? session.firstLostReport - 1
+                                        : session.reportsKept)
                         .accepted(accepted)
                         .senderCompId(session.senderCompId)
                         .origin(session.origin)
-                        .bar(bar));
+                        .bar(bar)
+                        .setBack(setBack));
     }
 
     void instrumentUpdate(Instrument instrument) {

@@ -58,6 +58,8 @@ final class Venue {
     /** 0 before the first timeline. */
     long timelineId;
 
+    long versionChangedAt;
+
     boolean isLaterTimeline;
     boolean isTimelineMeasured;
     long timelineStartNanos;
