@@ -14,7 +14,7 @@ The requested password was in the file only as a comment, which had to be found 
 
 ## Fix
 
-A repeat first tries the requested passwords whose outcome nobody has heard, and keeps the one that works. A password is now also saved before the command logs out, so that two commands save theirs in order.
+A repeat first tries the requested passwords whose outcome nobody has heard, and keeps the one that works. The first fix did so too late for an operator's own password, which the table also found. A password is now also saved before the command logs out, so that two commands save theirs in order.
 `open-session --roles` cannot know whether a session is its own, so its repeat names the two commands that finish it.
 
 ## Test

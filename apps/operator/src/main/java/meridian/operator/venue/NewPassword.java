@@ -32,7 +32,7 @@ public record NewPassword(Venue venue, int sessionId, String password) {
     }
 
     /** A command that was killed after its request has left the session's password only as a comment. */
-    private void recoverFromAnInterruption() {
+    public void recoverFromAnInterruption() {
         venue.passwords().pending(sessionId).stream()
                 .filter(requested -> venue.isKnownToTake(sessionId, requested))
                 .findFirst()

@@ -159,8 +159,9 @@ public final class AccountCommands {
         @Override
         public Integer call() {
             String password = Credential.newPassword();
-            byte[] credential = credentialFor(kind(), password);
-            String outcome = new NewPassword(venue(), changedSessionId, password)
+            NewPassword change = new NewPassword(venue(), changedSessionId, password);
+change.recoverFromAnInterruption(); // It may be the password with which this command logs in.
+byte[] credential = credentialFor(kind(), password); String outcome = change
                     .request(operator -> operator.changeCredential(changedSessionId, credential));
             out().printf(
                             "Session %d has a new password in %s (%s).%n",
