@@ -75,7 +75,7 @@ public final class Past implements Rerun.Records, AutoCloseable {
                         .map(keys -> Files.isReadable(keys.node(node.name()).privateKey()))
                         .orElse(true))
                 .findFirst()
-                .map(node -> ClusterTls.forNode(config, node.name()))
+                .map(node -> ClusterTls.forToolAs(config, node))
                 .orElseThrow(() ->
                         new OperatorException("run this on one of the cluster's machines: it needs a replica's key"));
     }

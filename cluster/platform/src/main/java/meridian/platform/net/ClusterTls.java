@@ -11,6 +11,7 @@ import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Keys;
+import meridian.platform.NodeConfig;
 import meridian.platform.config.ConfigException;
 
 /** Makes TLS from a cluster's keys. */
@@ -30,6 +31,13 @@ public final class ClusterTls {
         return cluster.keys().isEmpty()
                 ? Tls.NONE
                 : new NodeKeys(cluster, cluster.node(name).orElseThrow(), (kind, detail) -> {}).tls();
+    }
+
+    /** For a tool with a node's key. Like that node, it ends its links to keys that are revoked while it runs. */
+    public static Tls forToolAs(ClusterConfig cluster, NodeConfig node) {
+        return cluster.keys().isEmpty()
+                ? Tls.NONE
+                : new NodeKeys(cluster, node, (kind, detail) -> {}).tlsThatRefreshesItself();
     }
 
     /** An operator without a key on this machine can still read. */

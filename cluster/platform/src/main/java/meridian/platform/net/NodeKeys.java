@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLSocketFactory;
@@ -74,6 +76,18 @@ public final class NodeKeys {
 
     public Tls tls() {
         return new Tls(() -> trust);
+    }
+
+    /** For a tool, which has no thread to call {@link #refresh}, and may block. */
+    Tls tlsThatRefreshesItself() {
+        AtomicLong readNanos = new AtomicLong(System.nanoTime());
+        return new Tls(() -> {
+            if (System.nanoTime() - readNanos.get() >= TimeUnit.SECONDS.toNanos(1)) {
+                readNanos.set(System.nanoTime());
+                refresh();
+            }
+            return trust;
+        });
     }
 
     public SslContext forAdminPort() {

@@ -160,9 +160,9 @@ public final class AccountCommands {
         public Integer call() {
             String password = Credential.newPassword();
             NewPassword change = new NewPassword(venue(), changedSessionId, password);
-change.recoverFromAnInterruption(); // It may be the password with which this command logs in.
-byte[] credential = credentialFor(kind(), password); String outcome = change
-                    .request(operator -> operator.changeCredential(changedSessionId, credential));
+            change.recoverFromAnInterruption(); // It may be the password with which this command logs in.
+            byte[] credential = credentialFor(kind(), password);
+            String outcome = change.request(operator -> operator.changeCredential(changedSessionId, credential));
             out().printf(
                             "Session %d has a new password in %s (%s).%n",
                             changedSessionId, venue().passwords().file(), outcome);
