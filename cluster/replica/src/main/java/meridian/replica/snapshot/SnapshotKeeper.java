@@ -344,7 +344,8 @@ public final class SnapshotKeeper {
                         })
                         .thenAccept(sources::refuseOtherHistory)
                         .thenCompose(sound -> sources.runInBackground(() -> adopt(draft, copy)))
-                        .whenComplete((done, failure) -> node.background().execute(() -> SnapshotStore.delete(draft))));
+                        .whenComplete(
+                                (done, failure) -> node.background().execute(() -> SnapshotStore.discard(draft))));
     }
 
     private void adopt(Path draft, Copy copy) {

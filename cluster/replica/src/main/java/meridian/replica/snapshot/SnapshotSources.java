@@ -207,7 +207,7 @@ public final class SnapshotSources {
                         .thenApply(done -> draft)
                         .whenComplete((done, failure) -> {
                             if (failure != null) {
-                                node.background().execute(() -> SnapshotStore.delete(draft));
+                                node.background().execute(() -> SnapshotStore.discard(draft));
                             }
                         }));
     }

@@ -340,6 +340,15 @@ public final class SnapshotStore implements StampedFiles {
         files().stream().filter(file -> file.toString().endsWith(".draft")).forEach(SnapshotStore::delete);
     }
 
+    /** For a task of its own, whose failure would halt the node. A draft that stays is deleted at the next start. */
+    static void discard(Path draft) {
+        try {
+            SharedDisk.delete(draft);
+        } catch (IOException diskInTrouble) {
+            return;
+        }
+    }
+
     static void delete(Path file) {
         unchecked(() -> {
             SharedDisk.delete(file);

@@ -177,6 +177,6 @@ public final class SnapshotWriter {
     }
 
     private void discard(Draft draft) {
-        node.background().execute(() -> SnapshotStore.delete(draft.file()));
+        node.background().execute(() -> SnapshotStore.discard(draft.file()));
     }
 }

@@ -1,16 +1,22 @@
 package meridian.replica.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import meridian.core.Core;
 import meridian.core.DamagedStateException;
 import meridian.platform.ClusterConfig;
+import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.node.LiveNode;
@@ -81,6 +87,28 @@ class SnapshotWriterTest {
         runUntil(stop::isDone);
 
         assertThat(stop).isCompletedExceptionally();
+    }
+
+    @Test
+    void aDraftThatCannotBeDeletedHaltsNothing() throws InterruptedException, IOException {
+        Executor onThisThread = replicaThread::add;
+        Node inline = (Node) Proxy.newProxyInstance(
+                Node.class.getClassLoader(),
+                new Class<?>[] {Node.class},
+                (proxy, method, arguments) ->
+                        method.getName().equals("background") ? onThisThread : method.invoke(node, arguments));
+        writer = new SnapshotWriter(inline, store, new SnapshotSources(inline, store, null, replicaThread::add, null));
+        var unused = writer.save(STAMP, core::freeze);
+        runUntil(writer::hasDraft);
+        Path snapshots = node.config().directory().resolve("snapshots");
+        Files.move(snapshots, snapshots.resolveSibling("aside"));
+        Files.createFile(snapshots);
+
+        writer.discardDrafts();
+
+        assertThat(replicaThread)
+                .isNotEmpty()
+                .allSatisfy(task -> assertThatCode(task::run).doesNotThrowAnyException());
     }
 
     private void expectPublication() throws InterruptedException {
