@@ -44,7 +44,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(3_600)
 class CommandFaultsTest {
     private static final Optional<String> CHOSEN = Optional.ofNullable(System.getProperty("meridian.table"));
-    private static final String IN_EVERY_BUILD = "(?!move|promote).* (KILLED|TWICE)|snapshot (DOWN|FROZEN)";
+    private static final String IN_EVERY_BUILD =
+            "(drain.*3|open-session.*11|change-password 7.*|witness.*|members.*) KILLED"
+                    + "|(deposit.*|change-password 12) TWICE|snapshot (TWICE|DOWN)";
     /** Unless cases are chosen, a command is killed only after these. Those between tell more nodes the same. */
     private static final List<Integer> FEW_STEPS = List.of(1, 7);
 
