@@ -59,4 +59,4 @@ loopback insists on one of them. A front end answers any other first packet with
 `PythonWireTest.aFillThatIsDamagedOnTheWayIsAskedForAgain` covers `trade.py`.
 
 What remains is a limit: a stock client on plain loopback, or behind a proxy that ends TLS, trusts that last hop.
-Such a client acts on each packet as it comes and ignores sums, so the only remedy would be to shut it out. `NettyNetworkTest.aStockClientOnLoopbackGetsNoPacketWithoutASum` is expected to fail.
+On real processes, a proxy on loopback flipped one bit of a quantity in two responses, and a stock client took both. Such a client acts on each packet as it comes and ignores sums, so the only remedy would be to shut it out. `NettyNetworkTest.aStockClientOnLoopbackGetsNoPacketWithoutASum` is expected to fail.

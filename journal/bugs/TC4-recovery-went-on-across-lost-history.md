@@ -28,7 +28,7 @@ Two programs with the same session and the same SenderCompID send the same bytes
 
 `ReportRecoveryTest.aFirmCannotGoOnFromBeyondALossUntilItHasFetchedFromThere` and `eachProgramThatSharesASessionIsToldOfALoss`. `andSoIsEachThatSharesItsSenderCompId` is expected to fail.
 
-The finder's script now stops earlier, since its trader is told of the loss too. With that trader logging on again, the firm got the rejection on real processes.
+The finder's script now stops earlier, since its trader is told of the loss too. With that trader logging on again, the firm got the rejection on real processes, even after the operator had fetched from that number.
 
 ## Cost
 
