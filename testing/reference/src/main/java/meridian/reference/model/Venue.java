@@ -27,8 +27,8 @@ final class Venue {
     final ById<Session> sessions = new ById<>();
     final Set<Integer> witnesses = new HashSet<>();
     final Set<Order> icebergs = new HashSet<>();
-    final NavigableSet<Order> expiring =
-            new TreeSet<>(Comparator.<Order>comparingLong(Order::expiryNanos).thenComparing(Order.BY_ID));
+    final NavigableSet<Order> expiring = new TreeSet<>(
+            Comparator.<Order>comparingLong(order -> order.expiresAt).thenComparing(Order.BY_ID));
     final Fees fees = new Fees(this);
     final Tags tags = new Tags(this);
     final PriceLog priceLog = new PriceLog();
@@ -57,6 +57,9 @@ final class Venue {
 
     /** 0 before the first timeline. */
     long timelineId;
+
+    /** Whether the witnesses have voted against the present record. */
+    boolean isRejected;
 
     long versionChangedAt;
 
@@ -142,6 +145,11 @@ final class Venue {
     /** For what leaves lasting state. */
     void requireFinal(int needed) {
         require(finalVersion >= needed, RejectReason.FeatureNotActive);
+    }
+
+    /** For an order of the venue's own, whose first execution is the next. */
+    long imposedOrderId(boolean liquidates) {
+        return version >= 5 ? (liquidates ? 8 : 9) * 1_000_000_000_000_000_000L + lastExecutionId + 1 : sequence;
     }
 
     long timelineInReports() {
