@@ -1,6 +1,6 @@
 # BC1: A Logon that is held up in the network still resets its session
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: the outside test of the core's mends.
 
@@ -32,4 +32,7 @@ An engine whose clock has been set back sends such a Logon too. It differs from 
 
 An engine whose clock is set back to before its last Logon is refused once, or more often if the venue's own delay varies by over 500 ms. A row of `fixOrigin` grows from 32 to 64 bytes.
 
-Two abandoned Logons in a row that are both held up by the same time are exactly what such an engine sends, so the second is accepted. So is one that has the very SendingTime of its successor, as can happen with whole seconds.
+## Still open
+
+Two abandoned Logons in a row that are both held up by the same time are exactly what an engine with a clock that was set back sends, so the second is accepted. So is one that has the very SendingTime of its successor, as can happen with whole seconds.
+`LateLogonTest.norDoTwoThatWereHeldUpForEquallyLong` is expected to fail.

@@ -23,3 +23,5 @@ It holds the server's key against the list before it sends its request. `meridia
 ## Cost
 
 A node cannot be asked or told anything between its key's revocation and its renewal. Every command for a cluster with keys needs the list of revoked keys.
+
+AC2's reproduction waits for the status of the revoked node, and so no longer sets its scene. When it waits only for the other nodes, it finds that no password is sent.

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logons that are checked against an old state, or sequenced long after they were checked (AC4, CL3). */
 class LateLogonTest extends DropCopyScene {
@@ -60,6 +61,21 @@ class LateLogonTest extends DropCopyScene {
             firmsClockErrorNanos = sentNanos + laterNanos - venue.epochNanos();
             assertThat(answerToAReset()).startsWith(OVERTAKEN);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "BC1: they look like the Logons of an engine whose clock has been set back",
+            withExceptions = AssertionError.class)
+    void norDoTwoThatWereHeldUpForEquallyLong() {
+        venue.stepVenueTimeToo();
+        firmsTarget = Fix.ORDERS;
+        answerToAReset();
+
+        firmsClockErrorNanos = -SECONDS.toNanos(4);
+        answerToAReset();
+
+        assertThat(answerToAReset()).startsWith(OVERTAKEN);
     }
 
     @Test
