@@ -49,7 +49,7 @@ public record BootPages(Path memory, String prefix, int bytes) {
                         Files.delete(file);
                     }
                 } catch (IOException | InvalidPathException anotherUsers) {
-                    continue;
+                    // It is theirs to delete.
                 }
             }
         }

@@ -112,7 +112,7 @@ public final class LostCommand extends ClusterCommand {
             lost.forEachBlock(block -> {
                 for (records.open(block, next.get()); records.hasNext(); next.incrementAndGet()) {
                     votes.judgeNext(core, block.timelineId());
-                    records.deliver(recorder::onRecord, 1);
+                    records.deliver(recorder, 1);
                 }
                 if (recorder.rowCount() >= ROWS_AT_A_TIME) {
                     recorder.cut().tables().forEach(this::write);

@@ -2,10 +2,8 @@ package meridian.operator.cli.nodes;
 
 import java.time.Duration;
 import java.util.Optional;
-import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Cluster;
-import meridian.operator.cluster.NodeStatus;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.upgrade.Maintenance;
@@ -33,16 +31,6 @@ public final class UpgradeCommands {
         @Override
         public Integer call() {
             try (LocalCluster cluster = target.localCluster()) {
-                if (cluster.cluster().statuses(cluster.config().replicas()).stream()
-                                .filter(NodeStatus::answered)
-                                .mapToLong(status -> status.number("halted_at"))
-                                .min()
-                                .orElse(0)
-                        > 0) {
-                    throw new OperatorException(
-                            "trading is halted at a poisoned record, and a roll would wait for ready replicas."
-                                    + " Restart them all at once: see docs/runbooks/poisoned-record.md");
-                }
                 Distribution chosen = Distribution.named(distribution);
                 int replaced = new RollingUpgrade(cluster, chosen, out()::println).run();
                 out().printf("Every node runs build %s; %d were replaced.%n", chosen.buildId(), replaced);
