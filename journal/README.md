@@ -404,6 +404,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [741](741-one-rule-for-lost-history.md) One rule for telling clients of lost history
 - [730](730-web-parameters-and-outcomes.md) The web API's parameters and outcomes
 - [731](731-telling-a-web-key-of-a-loss.md) Telling a web key of a loss
+- [750](750-expiry-while-an-auction-closes.md) An order that expires while its auction closes
+- [765](765-what-shows-that-records-are-gone.md) What shows that records are gone
+- [770](770-two-tables-of-faults.md) Two tables of faults for the operator's tools
 
 ## Bugs
 
@@ -411,13 +414,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 
 ### Open
 
-- [BB5](bugs/BB5-a-backup-without-a-majority-has-no-responses.md) A backup taken without a majority has no responses
-- [BC1](bugs/BC1-a-logon-held-up-in-the-network-resets-its-session.md) A Logon that is held up in the network still resets its session
-- [BC2](bugs/BC2-a-notice-of-loss-that-never-arrives-is-used-up.md) A notice of lost history that never arrives is used up
-- [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
-- [BW1](bugs/BW1-a-step-of-all-clocks-shuts-keys-out.md) A step of all clocks shuts web keys out for up to 45 s
-- [BW2](bugs/BW2-a-socket-order-waits-without-risk-replicas.md) An order on a new WebSocket waits 10 s while no risk replica runs
-- [BW3](bugs/BW3-a-stop-cannot-be-amended-with-its-own-terms.md) An amendment is refused if it repeats a stop's own terms
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
@@ -427,26 +423,16 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
 - [P22](bugs/P22-late-at-the-start-of-a-flood.md) A session that kept its window waited over 2 s at the start of a flood
-- [RC6](bugs/RC6-deadline-passed-before-the-deadline.md) An order gets `DeadlinePassed` before its deadline
 - [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
-- [X7](bugs/X7-a-forced-undo-reuses-numbers.md) A forced undo of a migration gives up records and reuses their numbers
-- [X10](bugs/X10-a-nodes-message-is-numbered-twice.md) A node's own message can be numbered twice after a put-back
+- [X8](bugs/X8-a-finished-orders-web-id-can-change.md) On a nearly full venue, a restart can change a finished order's web ID
 - [X11](bugs/X11-a-client-without-a-timeline-is-told-of-a-loss.md) A client that names no timeline is told of a loss that it has not had
 - [X14](bugs/X14-wrong-reports-in-a-starved-move.md) A check reported wrong reports during a move on full processors
 - [X15](bugs/X15-violations-of-an-unknown-kind.md) One starved run had violations of an unknown kind
 - [X17](bugs/X17-like-orders-in-one-millisecond.md) Two like orders that are signed in one millisecond count as one
-- [X18](bugs/X18-misleading-diagnostics.md) Some diagnostics mislead while disks are stalled or full
 - [X20](bugs/X20-a-damaged-archive-disconnects-readers.md) A damaged archive beside a fenced snapshotter disconnects readers
-- [X21](bugs/X21-stalls-of-25-seconds.md) The venue twice stalled for about 25 s on a starved machine
-- [X23](bugs/X23-a-poisoned-login-cannot-be-rejected.md) A poisoned login cannot be rejected
-- [X24](bugs/X24-a-poisoned-record-needs-witnesses-that-threw.md) A poisoned record cannot be rejected if most witnesses died before they threw
 - [X25](bugs/X25-resuming-waits-for-the-archive.md) A session that resumes from far back can wait for the archive
-- [X26](bugs/X26-some-state-is-not-counted.md) Some state is not counted against the heap
-- [X27](bugs/X27-an-old-node-can-start-after-an-activation.md) An old sequencer, relay or front end can start after an activation
 - [X29](bugs/X29-nodes-that-never-became-ready.md) In a few starved runs, a node never became ready
 - [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
-- [X32](bugs/X32-an-auth-can-be-replayed.md) A WebSocket's `auth` can be replayed
-- [X33](bugs/X33-floods-delay-logins.md) Floods of connections delay logins
 - [X34](bugs/X34-backups-hold-quick-hashes.md) Backups and nodes' directories hold quick hashes of traders' passwords
 - [X36](bugs/X36-liquidation-waits-for-bids.md) Liquidation waits for bids
 - [X37](bugs/X37-a-lost-zone-in-an-overload.md) Losing a zone in an overload makes orders late
@@ -454,18 +440,17 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X39](bugs/X39-feeds-fall-behind-in-a-crash.md) Market data and drop copy fall behind in a crash
 - [X40](bugs/X40-closing-orders-are-shed.md) Closing orders are shed beyond capacity
 - [X41](bugs/X41-a-starved-roll-is-late.md) A roll on starved processors is late
+- [X42](bugs/X42-two-silent-addresses-delay-a-stock-engine.md) Two silent addresses make a stock engine's drop copy late
 - [X44](bugs/X44-tests-that-failed-once.md) Some tests have failed once on a starved machine
 
 ### Partly fixed
 
-- [BB4](bugs/BB4-a-copys-records-displaced-the-venues.md) A restored copy's records displaced the venue's in a backup
-- [BC5](bugs/BC5-a-replace-without-1107-was-rejected.md) A FIX replace that left out tag 1107 was rejected
-- [BK7](bugs/BK7-keys-were-not-told-of-an-old-restore.md) Web keys were not told of lost history after an old backup was restored
+- [BC1](bugs/BC1-a-logon-held-up-in-the-network-resets-its-session.md) A Logon that is held up in the network still resets its session
+- [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
 - [C1, C3, K26, K27](bugs/C1-the-workloads-at-full-size-were-late.md) At full size, overloads and failovers gave waits of up to 13 s
 - [C2, P19](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
 - [C5](bugs/C5-two-witnesses-out-at-once.md) With two of three witnesses out at once, trading stops until one has caught up
-- [CL3](bugs/CL3-an-abandoned-logon-reset-its-session.md) An abandoned Logon reset its session later
-- [CL5](bugs/CL5-a-resetting-engine-was-not-told-of-a-loss.md) An engine that reset at Logon was never told of lost history
+- [CM2](bugs/CM2-two-commands-logged-each-other-out.md) Two commands at once logged each other out
 - [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
 - [F12](bugs/F12-parallel-guesses.md) the limit of one wrong password a second did not hold over parallel connections
 - [K17](bugs/K17-strangers-displaced-honest-logins.md) Strangers could delay or displace honest logins
@@ -476,25 +461,27 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
 - [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
 - [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
-- [LB3](bugs/LB3-followers-disconnected-everybody.md) One account's followers disconnected everybody at their front end
 - [M12](bugs/M12-one-wrong-feed-of-three.md) One wrong price feed of three could set the mark, or stop liquidation
-- [MG1](bugs/MG1-the-cancel-timer-slept-through-an-outage.md) The cancel timer slept through an outage
 - [MG3](bugs/MG3-deleveraging-passed-over-the-first-in-line.md) Deleveraging passed over the account that was first in line
 - [O7, O14, P5, K29, L3](bugs/O7-waits-had-no-bound.md) Waits grew for as long as an overload or an outage lasted
+- [O22](bugs/O22-a-stall-restarted-cancel-on-disconnect.md) A short stall began a dead front end's three seconds again
+- [O26](bugs/O26-a-tls-goodbye-did-not-cancel-orders.md) Under TLS an orderly close did not cancel a session's orders
 - [P3, K28](bugs/P3-many-sessions-move-under-tls.md) Under TLS, thousands of sessions cannot all move within 2 s
 - [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
-- [R20](bugs/R20-three-gaps-in-starting-from-snapshots.md) Three gaps in how a replica starts from a snapshot
+- [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
 - [R21](bugs/R21-gone-while-a-third-replica-had-it.md) `gone` was said of responses that the third replica still had
 - [RC7](bugs/RC7-a-resend-after-two-minutes-filled-again.md) A resend after two minutes was filled again
 - [TC4](bugs/TC4-recovery-went-on-across-lost-history.md) Recovery went on across lost history
-- [TO5](bugs/TO5-overlapping-commands-undid-each-other.md) `resume --all` opened a book that had just been halted
 - [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
 - [X2](bugs/X2-an-old-site-served-clients-within-reach-of-the-new.md) An old site served clients although it could reach the promoted one
 - [X3](bugs/X3-old-disks-passed-for-a-restart.md) Old disks passed for a harmless restart
-- [X4](bugs/X4-damage-on-every-holder.md) Damage that passes for a torn tail on every holder loses an order
-- [X5](bugs/X5-a-raft-log-was-taken-on-trust.md) A Raft log without its own files was taken on trust
-- [X19](bugs/X19-given-up-records-held-up-a-start.md) A relay's abandoned records held up a start
+- [X7](bugs/X7-a-forced-undo-reuses-numbers.md) A forced undo of a migration gives up records and reuses their numbers
+- [X21](bugs/X21-stalls-of-25-seconds.md) The venue twice stalled for about 25 s on a starved machine
+- [X24](bugs/X24-a-poisoned-record-needs-witnesses-that-threw.md) A poisoned record cannot be rejected if most witnesses died before they threw
+- [X32](bugs/X32-an-auth-can-be-replayed.md) A WebSocket's `auth` can be replayed
+- [X33](bugs/X33-floods-delay-logins.md) Floods of connections delay logins
 - [X35](bugs/X35-a-parents-block-left-its-sub-accounts-free.md) A parent's block left its sub-accounts free
+- [Z9](bugs/Z9-a-halted-book-refused-cancels.md) A halted book refused single cancels
 
 ### Fixed
 
@@ -506,8 +493,12 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [BB1](bugs/BB1-two-drains-beside-a-short-disk.md) Two drains beside one short disk cancelled every order
 - [BB2](bugs/BB2-an-undo-passed-over-moved-directories.md) `migrate --undo` passed over directories that had moved, and reported success
 - [BB3](bugs/BB3-a-restore-dropped-its-lock-early.md) A restore dropped its lock before it had finished
+- [BB4](bugs/BB4-a-copys-records-displaced-the-venues.md) A restored copy's records displaced the venue's in a backup
+- [BB5](bugs/BB5-a-backup-without-a-majority-has-no-responses.md) A backup taken without a majority has no responses
+- [BC2](bugs/BC2-a-notice-of-loss-that-never-arrives-is-used-up.md) A notice of lost history that never arrives is used up
 - [BC3](bugs/BC3-the-advice-for-a-long-reference-paid-twice.md) The advice for a long reference paid twice
 - [BC4](bugs/BC4-a-second-loss-hid-the-first.md) A second loss hid the first from a client that keeps no timeline
+- [BC5](bugs/BC5-a-replace-without-1107-was-rejected.md) A FIX replace that left out tag 1107 was rejected
 - [BC6](bugs/BC6-one-stop-loss-cancelled-another.md) Beside a plain order, one stop-loss cancelled another
 - [BK1](bugs/BK1-a-backup-had-a-hole-after-a-remount.md) A continuous backup had a lasting hole after its volume was remounted
 - [BK2](bugs/BK2-a-site-lost-in-a-move-could-not-be-taken-over.md) A site that was lost during a move could not be taken over
@@ -515,6 +506,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [BK4](bugs/BK4-a-backup-succeeded-without-confirmed-records.md) A single backup succeeded without records that were confirmed before it began
 - [BK5](bugs/BK5-the-old-sites-backup-ruined-the-place.md) The old site's backup ruined the place when it woke
 - [BK6](bugs/BK6-a-backup-copied-the-abandoned-site.md) A backup copied the abandoned site after a promotion
+- [BK7](bugs/BK7-keys-were-not-told-of-an-old-restore.md) Web keys were not told of lost history after an old backup was restored
 - [BK8](bugs/BK8-a-move-lost-kept-responses.md) A planned move lost responses that were within the retention period
 - [BK9](bugs/BK9-two-promotes-stranded-a-sequencer.md) Two `promote` commands at once stranded a sequencer
 - [BK11](bugs/BK11-a-repeated-promote-gave-no-number.md) A repeated `promote` never gave the number
@@ -526,21 +518,45 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [BS2](bugs/BS2-stopping-a-relay-deleted-unwritten-records.md) Stopping a relay whose disk hung deleted the records that it had not written
 - [BS3](bugs/BS3-a-partial-cut-with-one-of-five-down.md) With one of five sequencers down, a partly cut-off leader answered nobody
 - [BS4](bugs/BS4-two-slewed-clocks-stepped-venue-time.md) Two slewed clocks of five stepped venue time
+- [BW1](bugs/BW1-a-step-of-all-clocks-shuts-keys-out.md) A step of all clocks shuts web keys out for up to 45 s
+- [BW2](bugs/BW2-a-socket-order-waits-without-risk-replicas.md) An order on a new WebSocket waits 10 s while no risk replica runs
+- [BW3](bugs/BW3-a-stop-cannot-be-amended-with-its-own-terms.md) An amendment is refused if it repeats a stop's own terms
 - [C4](bugs/C4-no-upgrade-was-run-at-peak.md) Nothing shows that an upgrade at peak keeps the 2 s
 - [C6](bugs/C6-a-late-load-passed.md) A run could pass with waits of over 2 s, if the load had sent those requests late
 - [C9](bugs/C9-the-archive-lost-output-before-a-marker.md) The archive lost the output just before each snapshot marker
 - [CL1](bugs/CL1-a-slow-logon-let-late-orders-execute.md) A slow Logon let late orders execute
 - [CL2](bugs/CL2-a-replace-ignored-type-and-time-in-force.md) A FIX replace ignored its OrdType and TimeInForce
+- [CL3](bugs/CL3-an-abandoned-logon-reset-its-session.md) An abandoned Logon reset its session later
 - [CL4](bugs/CL4-two-kinds-of-rejected-report-were-not-repeated.md) Two kinds of rejected report were not repeated
+- [CL5](bugs/CL5-a-resetting-engine-was-not-told-of-a-loss.md) An engine that reset at Logon was never told of lost history
 - [CL6](bugs/CL6-a-withdrawn-quote-stayed-open-in-fix.md) A withdrawn quote stayed open in its session's FIX reports
 - [CL7](bugs/CL7-unsupported-messages-held-cancels-up.md) Unsupported messages held cancels up
 - [CL8](bugs/CL8-one-order-blocked-a-session-for-good.md) One order blocked a FIX session for good
 - [CL9](bugs/CL9-a-fetch-by-a-second-session-hung.md) A fetch by a firm's second session hung
+- [CM1](bugs/CM1-promote-spoke-before-it-was-durable.md) `promote` said that records stand before the promotion was on disk
+- [CM3](bugs/CM3-upgrade-skipped-a-standbys-sequencers.md) `upgrade` skipped a standby's sequencers
+- [CM4](bugs/CM4-upgrade-waited-in-silence.md) `upgrade` waited in silence on a halted venue
+- [CM5](bugs/CM5-a-move-kept-an-unlisted-witness.md) A move kept a witness that had left the cluster file
+- [CM6](bugs/CM6-verify-skipped-the-witnesses.md) `restore --verify` skipped the check of the witnesses
+- [CM7](bugs/CM7-a-dead-snapshotter-blocked-a-move.md) A dead snapshotter at the old site blocked a move
+- [CM8](bugs/CM8-lost-executed-a-rejected-record.md) `lost` executed a poisoned record that had been rejected
+- [CM9](bugs/CM9-a-roll-did-not-wait-for-the-history.md) `deploy/roll` did not wait for the history
+- [CM10](bugs/CM10-a-renumbered-voter-counted-for-nothing.md) A sequencer or a witness with a new ID ran, and counted for nothing
+- [CM11](bugs/CM11-a-killed-command-left-its-password-behind.md) A killed command left a session with a password that no command knew
+- [CM12](bugs/CM12-a-move-without-its-role-stopped-half-done.md) A move by an operator without its role stopped half done
+- [CM13](bugs/CM13-a-standbys-snapshot-satisfied-snapshot.md) A standby's snapshot satisfied `snapshot`
+- [CM14](bugs/CM14-a-backup-kept-its-link-to-a-revoked-key.md) A running backup kept its link to a revoked key
+- [CM15](bugs/CM15-a-draft-that-could-not-be-deleted-halted-a-replica.md) A draft that could not be deleted halted its replica
 - [CO1](bugs/CO1-a-post-only-order-took-in-an-auction.md) A post-only order took in an auction
 - [CO2](bugs/CO2-a-buy-by-amount-overspent.md) A buy by amount overspent against icebergs
 - [CO3](bugs/CO3-fills-used-up-the-room-for-withdrawals.md) Fills used up the room for withdrawals
 - [CO4](bugs/CO4-moves-used-up-the-room-for-withdrawals.md) Moves of funds used up the room for withdrawals
 - [CO5](bugs/CO5-a-take-profit-blocked-a-stop-loss.md) A plain order to take profit got a stop-loss refused
+- [CR1](bugs/CR1-a-replace-that-only-cancels-was-too-small.md) A replace that would only have cancelled was rejected as too small
+- [CR2](bugs/CR2-the-venues-own-orders-shared-an-id.md) Orders that the venue makes shared an ID
+- [CR3](bugs/CR3-version-5-could-shut-out-every-spot-bid.md) Activating version 5 could shut out every spot bid
+- [CR4](bugs/CR4-a-refused-stop-cancelled-other-orders.md) A stop that was refused still cancelled other orders
+- [CR5](bugs/CR5-a-logon-was-never-answered.md) A FIX Logon was never answered
 - [D1, D11, S12](bugs/D1-an-election-during-a-change-of-members.md) An election during a change of members replaced an acknowledged order, and a set that could not work was accepted
 - [D2](bugs/D2-a-failed-fsync-was-believed.md) After a failed fsync, a restarted sequencer acknowledged what was not on its disk
 - [D3, D12](bugs/D3-the-archive-was-overwritten.md) Archiving a segment could overwrite the archive's first file, and halted the node if the archive had been moved
@@ -610,6 +626,8 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [K42](bugs/K42-nodes-were-awaited-one-at-a-time.md) `awaitReady` asked nodes one at a time, and ran out of patience
 - [K43](bugs/K43-a-starved-leader-blamed-its-link.md) A leader that was short of processor time handed over because "its link is slow"
 - [K50](bugs/K50-a-cold-handshake-failed-a-test.md) `ActionCopiesTest` failed once under load, and then passed
+- [KC1](bugs/KC1-one-wild-clock-expired-orders.md) One wild clock at a restart expired orders hours early
+- [KC2](bugs/KC2-a-rollback-refused-every-tag.md) After a rollback from version 5, everybody's tagged orders were refused
 - [L4](bugs/L4-a-steady-session-is-shed-first.md) In an overload the busiest session was shed first, however steady it was
 - [L6](bugs/L6-a-seed-keeps-its-schedule.md) Chaos changed every seed's schedule after two seeds had failed
 - [L8](bugs/L8-the-simulations-two-seconds.md) The simulation's two seconds excused rejections, floods and a replica's return
@@ -622,10 +640,16 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [L18](bugs/L18-the-benchmarks-processes-disagreed-about-the-time.md) The benchmark's processes disagreed about the time
 - [LB1](bugs/LB1-a-checked-exception-shifted-every-outcome.md) After a checked exception in a listener, each future got the next order's outcome
 - [LB2](bugs/LB2-trade-py-stayed-at-a-silent-front-end.md) An idle trade.py never left a silent front end
+- [LB3](bugs/LB3-followers-disconnected-everybody.md) One account's followers disconnected everybody at their front end
 - [LB4](bugs/LB4-a-query-client-was-stuck-after-lost-history.md) A `QueryClient` failed every call after lost history, and blamed the venue
 - [LB5](bugs/LB5-a-conflated-book-threw-at-a-new-subscription.md) A `LocalBook` threw at a new subscription to the conflated view
 - [LB6](bugs/LB6-a-traders-command-logged-a-program-out.md) A trader's command logged a running program out
 - [LB7](bugs/LB7-trade-py-sent-no-heartbeat-while-it-waited.md) trade.py sent no heartbeat while it waited for an outcome
+- [LG1](bugs/LG1-a-fix-orders-currency-was-ignored.md) A FIX order's Currency was ignored
+- [LG2](bugs/LG2-a-cancel-before-a-close-was-dropped.md) A FIX cancel was dropped if its engine hung up at once
+- [LG3](bugs/LG3-a-clock-set-back-made-a-resent-order-younger.md) A clock that was set back made a resent FIX order younger
+- [LG4](bugs/LG4-a-dead-connection-kept-its-successor-out.md) A dead FIX connection kept its successor out
+- [LG5](bugs/LG5-a-new-query-client-waited-for-a-lost-record.md) A new `QueryClient` waited for a lost record
 - [M1](bugs/M1-an-old-price-counted-as-fresh.md) A price from before an outage counted as fresh after it
 - [M2](bugs/M2-collateral-left-on-a-distrusted-price.md) Collateral could leave at a mark that the venue itself distrusted
 - [M3, M5, M6, M7, K11](bugs/M3-liquidation-did-not-keep-up.md) Liquidation could be crowded out or outrun, and the fund paid for it
@@ -645,6 +669,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [MA5](bugs/MA5-drain-ignored-short-disks.md) `drain` allowed a stop that cancelled every order
 - [MA6](bugs/MA6-a-partly-cut-off-leader-answered-nobody.md) A leader that was cut off from one follower and the relays kept the lead
 - [MA7](bugs/MA7-a-running-history-never-said-that-its-records-had-expired.md) A running history never said that its records had expired
+- [MG1](bugs/MG1-the-cancel-timer-slept-through-an-outage.md) The cancel timer slept through an outage
 - [MG2](bugs/MG2-a-relisted-book-stayed-suspect.md) A relisted book was reported suspect for good
 - [MT1](bugs/MT1-a-migration-test-did-not-wait-for-the-archive.md) `MigrationTest` read an archive that did not exist yet
 - [MT2](bugs/MT2-the-test-of-a-move-knew-no-rejection.md) The test of a planned move did not recognise a rejection
@@ -663,12 +688,15 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [O19](bugs/O19-a-request-from-the-audit-hook-shared-an-id.md) A request that was sent from `onRequest` shared its ID with the one being shown
 - [O20](bugs/O20-a-high-session-id-delayed-cancel-on-disconnect.md) One high session ID made cancel-on-disconnect many seconds late for everybody
 - [O21](bugs/O21-the-python-client-logged-in-for-ever.md) The Python client took a failure of its own output for a lost connection
-- [O22](bugs/O22-a-stall-restarted-cancel-on-disconnect.md) A short stall began a dead front end's three seconds again
 - [O23](bugs/O23-a-price-feed-was-throttled-after-an-outage.md) After an outage, a price feed's stale prices held up its fresh ones
 - [O24](bugs/O24-a-password-outside-ascii-matched-others.md) A password with letters outside ASCII matched any other of its length
 - [O25](bugs/O25-a-refused-login-ended-a-working-connection.md) A login whose responses were out of reach ended a working connection
-- [O26](bugs/O26-a-tls-goodbye-did-not-cancel-orders.md) Under TLS an orderly close did not cancel a session's orders
 - [O37](bugs/O37-long-round-trips-starved-the-venue.md) Long round trips made the desks starve a venue that had time to spare
+- [OP1](bugs/OP1-a-lost-login-made-every-response-doubtful.md) `history_lost` said that no response stood, although nearly all did
+- [OP2](bugs/OP2-a-move-to-short-disks-cancelled-every-order.md) A move to a site that was short of disk cancelled every order
+- [OP3](bugs/OP3-an-upgrade-stopped-the-backup.md) An upgrade stopped the continuous backup for good
+- [OP4](bugs/OP4-an-admin-port-with-a-revoked-key-was-believed.md) An admin port with a revoked key was believed
+- [OP5](bugs/OP5-a-lost-finalisation-halted-the-promoted-site.md) A finalisation that a promotion had lost halted the promoted site
 - [P2, D13](bugs/P2-a-leader-that-no-front-end-reaches.md) A leader that no front end reached kept the lead, while one badly connected front end could move it for ever
 - [P4](bugs/P4-an-earlier-life-taken-for-a-twin.md) A fenced replica took its own earlier life for a twin, and paged an operator
 - [P6](bugs/P6-root-relays-cannot-use-the-others.md) When the root relays lost their links to the sequencers, all output stopped
@@ -686,7 +714,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [PB1](bugs/PB1-relisting-hid-the-past.md) Listing a symbol again hid its earlier fills and orders
 - [PB2](bugs/PB2-an-export-that-was-cut-short-exited-with-0.md) An export that was cut short exited with 0
 - [R2, S6](bugs/R2-a-switch-to-rules-that-nobody-has.md) After an outage, a switch to rules that no replica had was accepted, and halted every replica for good
-- [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
 - [R4, K9](bugs/R4-ready-while-far-behind.md) A witness that was seconds behind said "ready", and `ready-to-stop` let another be stopped
 - [R5, F5, K4](bugs/R5-gone-although-it-is-kept.md) Clients were told that output was gone while it was on a snapshotter that was away
 - [R6](bugs/R6-a-silent-name-server-stops-trading.md) With host names in the cluster file, a silent name server stopped trading
@@ -703,6 +730,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [R17](bugs/R17-a-relays-shared-memory-was-deleted.md) Once a relay's file in /dev/shm was deleted, no replica of that machine could start, and the relay said "ready"
 - [R18](bugs/R18-a-replaying-snapshotter-lost-output.md) Snapshotters that were restarted during a long replay lost output that the stream had held
 - [R19](bugs/R19-a-slow-replay-was-not-skipped.md) A replica went on with a slow replay although a later snapshot was on offer
+- [R20](bugs/R20-three-gaps-in-starting-from-snapshots.md) Three gaps in how a replica starts from a snapshot
 - [R22](bugs/R22-an-old-disk-replaced-the-venues-state.md) One replica's old disk replaced the venue's state
 - [R23](bugs/R23-a-gap-in-the-archive-was-never-replayed.md) Output was `gone` although the stream still had its records
 - [R24](bugs/R24-history-went-behind-one-archive.md) With one snapshotter away, history was dropped behind a single copy of its output
@@ -721,6 +749,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [RC3](bugs/RC3-two-old-disks-lost-an-order.md) Two old disks and late relays lost an order with no operator
 - [RC4](bugs/RC4-override-passed-over-a-stopped-relay.md) `override` gave up an order that a stopped relay held
 - [RC5](bugs/RC5-a-long-reference-paid-twice.md) A retyped reference of 129 characters paid twice
+- [RC6](bugs/RC6-deadline-passed-before-the-deadline.md) An order gets `DeadlinePassed` before its deadline
 - [S1](bugs/S1-erasing-a-copy-erased-the-original.md) `down --erase` on a copy of a cluster's directory deleted the original
 - [S2](bugs/S2-a-failed-up-erased-history.md) A first `up` that failed erased history that it had not made
 - [S3](bugs/S3-down-missed-a-running-cluster.md) Through a link, `down` missed a running cluster and erased it while it traded
@@ -760,6 +789,12 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [S42](bugs/S42-an-unfinished-drain-gave-no-reason.md) A drain that could not finish gave no reason
 - [S43](bugs/S43-refused-keys-looked-like-a-dead-venue.md) An operator whose keys were out of date was told that the venue was down
 - [S44](bugs/S44-a-drain-deposed-a-healthy-leader.md) A drain of any node could depose a healthy leader
+- [SE1](bugs/SE1-a-lost-promotions-greeting-still-counted.md) The greeting of a promotion that had lost still counted
+- [SE2](bugs/SE2-a-replaying-leader-began-a-timeline.md) A leader that had yet to replay its log began a needless timeline
+- [SE3](bugs/SE3-the-best-log-could-not-reach-its-term.md) After an override or a promotion, the member with the best log was not elected
+- [SE4](bugs/SE4-override-passed-over-salvaged-records.md) An override gave up records that a relay had set aside, without a word
+- [SE5](bugs/SE5-an-unmounted-relays-ring-was-deleted.md) A relay deleted the ring of a killed neighbour whose volume was unmounted
+- [SE6](bugs/SE6-replay-printed-a-stack-trace-at-damage.md) `replay --files` printed a stack trace at damage
 - [SQ1](bugs/SQ1-one-full-disk-cancelled-every-order.md) One full disk of three cancelled every order once a sequencer had been removed
 - [SQ2](bugs/SQ2-relays-kept-the-old-voters.md) After a put-back, relays ignored changes of the members
 - [SQ3](bugs/SQ3-a-new-name-lost-the-logs.md) Changing `name` in the cluster file made every log count as lost
@@ -782,6 +817,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [TO1](bugs/TO1-a-sound-backup-restored-a-dead-venue.md) A backup that passed `--verify` restored a venue that never started
 - [TO2](bugs/TO2-a-restore-stranded-the-sql-history.md) After a restore, the SQL history could not go on
 - [TO3](bugs/TO3-a-move-lost-migrated-responses.md) A planned move lost the responses that a migration had carried over
+- [TO5](bugs/TO5-overlapping-commands-undid-each-other.md) `resume --all` opened a book that had just been halted
 - [TO6](bugs/TO6-a-restore-lost-responses-that-it-would-make-again.md) A restore lost responses that it had said it would make again
 - [TR1](bugs/TR1-a-self-cross-moved-an-auctions-price.md) An account's own bid and ask moved an auction's price
 - [TR2](bugs/TR2-an-outage-used-up-a-tags-two-minutes.md) An outage of the witnesses used up a tag's two minutes
@@ -816,6 +852,9 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [V2](bugs/V2-two-releases-could-not-feed-one-front-end.md) Replicas of two releases could not feed one front end
 - [V3](bugs/V3-an-order-failed-after-a-restore.md) After a restore, `meridian order` failed although its order rested
 - [V4](bugs/V4-the-archive-lacked-a-jar.md) The release's archive lacked a jar
+- [VW1](bugs/VW1-a-take-profit-widened-a-stop-loss.md) A take-profit let a stop-loss sell at the band's edge
+- [VW2](bugs/VW2-a-take-profit-blocked-a-close.md) A healthy trader's close was rejected beside a take-profit
+- [VW3](bugs/VW3-one-stop-loss-still-cancelled-another.md) Beside a reduce-only take-profit, one stop-loss cancelled another
 - [W1](bugs/W1-a-lost-order-id-named-another-order.md) A lost `orderId` came to name another order
 - [W2](bugs/W2-a-new-stream-got-a-fill-without-its-name.md) A new private stream got an earlier fill without its `orderLinkId`
 - [WB1](bugs/WB1-one-order-stopped-the-history.md) One order stopped the history for good
@@ -836,10 +875,30 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [WB17](bugs/WB17-one-order-had-two-values.md) One order had two values
 - [WB18](bugs/WB18-restoring-the-database-doubled-deposits.md) Restoring the database doubled deposits
 - [WB19](bugs/WB19-funding-rates-were-skipped.md) Funding rates were skipped
+- [WH1](bugs/WH1-a-private-stream-outlasted-its-records.md) A private stream stayed open although its records had stopped
+- [WH2](bugs/WH2-a-spot-stops-direction-was-guessed.md) A sound stop on spot was rejected, because its direction was guessed
+- [WH3](bugs/WH3-a-ticker-counted-deleveraging.md) A ticker took its last price, high and low from deleveraging
+- [WH4](bugs/WH4-reads-of-the-history-were-ten-seconds-old.md) Reads of the history could be 10 s old, and did not say so
+- [WH5](bugs/WH5-sums-overflowed-in-sqlite.md) `statement`, `reconcile` and the web ledger failed on large turnover in SQLite
+- [WH6](bugs/WH6-the-history-waited-for-ever-on-postgresql.md) The history could wait for ever on PostgreSQL
+- [WH7](bugs/WH7-an-older-dump-stopped-the-history.md) A dump of 0.4.0 that was loaded with `--clean` stopped the history for good
 - [X1](bugs/X1-override-did-not-ask-a-relay-that-was-down.md) `override` did not ask a relay that was down
+- [X4](bugs/X4-damage-on-every-holder.md) Damage that passes for a torn tail on every holder loses an order
+- [X5](bugs/X5-a-raft-log-was-taken-on-trust.md) A Raft log without its own files was taken on trust
 - [X6](bugs/X6-three-lost-disks-lost-kept-responses.md) Three lost disks lost responses that were within the retention period
 - [X9](bugs/X9-an-auction-had-a-second-price.md) An auction traded at a second price
+- [X10](bugs/X10-a-nodes-message-is-numbered-twice.md) A node's own message can be numbered twice after a put-back
 - [X12](bugs/X12-a-killed-relay-forgot-its-last-records.md) A killed relay forgot records that clients had heard of
+- [X18](bugs/X18-misleading-diagnostics.md) Some diagnostics mislead while disks are stalled or full
+- [X19](bugs/X19-given-up-records-held-up-a-start.md) A relay's abandoned records held up a start
+- [X23](bugs/X23-a-poisoned-login-cannot-be-rejected.md) A poisoned login cannot be rejected
+- [X26](bugs/X26-some-state-is-not-counted.md) Some state is not counted against the heap
+- [X27](bugs/X27-an-old-node-can-start-after-an-activation.md) An old sequencer, relay or front end can start after an activation
 - [X28](bugs/X28-a-relay-deleted-a-living-relays-memory.md) A relay deleted the shared memory of a living one
 - [X31](bugs/X31-a-shut-out-disk-blocked-the-next-start.md) A disk that was shut out blocked the next start
+- [X48](bugs/X48-checks-were-loosened-after-failed-runs.md) Two checks were loosened after runs had failed by them
 - [X49](bugs/X49-no-build-ran-beside-the-last-release.md) No build ran the checkout beside release 0.4.0
+- [X50](bugs/X50-fixes-without-a-test.md) Five fixes had no test
+- [Z2](bugs/Z2-an-auction-gave-icebergs-away.md) An auction's updates gave icebergs away
+- [Z7](bugs/Z7-a-key-reached-sub-accounts.md) An API key could read sub-accounts and move their funds
+- [Z11](bugs/Z11-a-hung-fix-front-end-kept-orders-for-15-seconds.md) A FIX front end that hung kept its sessions' orders for 15 s
