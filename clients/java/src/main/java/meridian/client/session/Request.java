@@ -15,7 +15,6 @@ final class Request {
     int packetBytes;
     long clientOrderId;
     long madeNanos;
-    boolean isClose;
     /** The next in its session, or in the pool. */
     Request next;
 
@@ -25,7 +24,6 @@ final class Request {
 
     void copy(DirectBuffer message, int offset, int length) {
         packetBytes = Soup.data(packet, Soup.UNSEQUENCED_DATA, message, offset, length);
-        isClose = Envelope.isClose(message, offset, length);
     }
 
     /** Fills in the client order ID, and a deadline or a time of observation of 0. */

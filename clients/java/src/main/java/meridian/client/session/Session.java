@@ -10,6 +10,7 @@ import meridian.protocol.Envelope;
 import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.soup.Closes;
 import meridian.protocol.soup.LoginRequest;
 import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.OrderEntry;
@@ -102,7 +103,7 @@ public final class Session implements Duty {
 
     /**
      * While this is false, a new order or a replace must be refused instead of sent. That is safe, since it has no ID yet. A session that
-     * sends it all the same may wait longer than 2 s. Cancels are always sent, and closes have {@link #hasRoomForCloses room of their own}.
+     * sends it all the same may wait longer than 2 s. Cancels are always sent, and closes have {@link #hasRoomToClose room of their own}.
      */
     public boolean hasRoomForOrders() {
         if (unanswered.size() == 0 || paused) {
@@ -112,15 +113,20 @@ public final class Session implements Duty {
         return !window.isFull(unanswered.oldest().madeNanos, excusedNanos(nowNanos), nowNanos);
     }
 
-    /** The same for a reduce-only order, of which a few always have room. */
-    public boolean hasRoomForCloses() {
-        return unanswered.closes() < OrderEntry.CLOSES_IN_WINDOW || hasRoomForOrders();
+    /** The same for a reduce-only order, of which a few always have room on each instrument. */
+    public boolean hasRoomToClose(int instrumentId) {
+        return unanswered.closes().haveRoomFor(instrumentId) || hasRoomForOrders();
     }
 
-    /** Whichever of the two applies to this request. Anything but an order always has room. */
+    /** True only if that holds for every instrument. */
+    public boolean hasRoomForCloses() {
+        return unanswered.closes().size() < OrderEntry.CLOSES_IN_WINDOW || hasRoomForOrders();
+    }
+
+    /** Whichever of these applies to this request. Anything but an order always has room. */
     public boolean hasRoomFor(DirectBuffer request, int offset, int length) {
         return Envelope.isClose(request, offset, length)
-                ? hasRoomForCloses()
+                ? hasRoomToClose(Closes.instrumentId(request, offset, length))
                 : !Envelope.isSheddable(request, offset, length) || hasRoomForOrders();
     }
 

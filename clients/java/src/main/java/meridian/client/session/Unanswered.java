@@ -1,23 +1,25 @@
 package meridian.client.session;
 
 import java.util.function.Consumer;
+import meridian.protocol.soup.Closes;
 
 /** A session's requests without an outcome, oldest first. Only the window is on the wire; the rest is the backlog. */
 final class Unanswered {
     /** Just over the most that a gateway takes at once. More would only have to be sent again after each move. */
     static final int WINDOW = 32_768;
 
+    private final Closes closes = new Closes();
+
     private Request oldest;
     private Request newest;
     private Request firstInBacklog;
     private int size;
-    private int closes;
 
     int size() {
         return size;
     }
 
-    int closes() {
+    Closes closes() {
         return closes;
     }
 
@@ -38,7 +40,7 @@ final class Unanswered {
             newest.next = request;
         }
         newest = request;
-        closes += request.isClose ? 1 : 0;
+        closes.add(request.packet, 1, request.packetBytes - 1);
         if (size == WINDOW) {
             firstInBacklog = request;
         }
@@ -48,7 +50,7 @@ final class Unanswered {
     /** Returns the request that takes its room in the window, or null. */
     Request removeOldest() {
         size--;
-        closes -= oldest.isClose ? 1 : 0;
+        closes.remove(oldest.packet, 1, oldest.packetBytes - 1);
         oldest = oldest.next;
         Request admitted = firstInBacklog;
         if (admitted != null) {

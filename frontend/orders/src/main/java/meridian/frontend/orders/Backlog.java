@@ -12,8 +12,7 @@ final class Backlog {
     private static final int PAGE_BYTES = 2_048;
     private static final int AGE = 8;
     private static final int LENGTH = 10;
-    private static final int SPARED = 12;
-    private static final int REQUEST = 13;
+    private static final int REQUEST = 12;
 
     /** A second of the busiest session's traffic is about a quarter of this. */
     private static final int MOST_PAGES = Miniature.size(2_048, 4);
@@ -70,8 +69,7 @@ final class Backlog {
         this.pages = pages;
     }
 
-    /** @param spared whether it must not be shed */
-    void add(long readNanos, long firstSentNanos, boolean spared, DirectBuffer request, int offset, int length) {
+    void add(long readNanos, long firstSentNanos, DirectBuffer request, int offset, int length) {
         if (first == null) {
             first = last = pages.take();
             pageCount++;
@@ -82,7 +80,6 @@ final class Backlog {
         last.bytes.putLong(last.end, readNanos);
         last.bytes.putShort(last.end + AGE, (short) NANOSECONDS.toMillis(readNanos - firstSentNanos));
         last.bytes.putShort(last.end + LENGTH, (short) length);
-        last.bytes.putByte(last.end + SPARED, (byte) (spared ? 1 : 0));
         last.bytes.putBytes(last.end + REQUEST, request, offset, length);
         last.end += REQUEST + length;
         if (size++ == 0) {
@@ -109,10 +106,6 @@ final class Backlog {
 
     int oldestLength() {
         return first.bytes.getShort(first.start + LENGTH);
-    }
-
-    boolean oldestIsSpared() {
-        return first.bytes.getByte(first.start + SPARED) != 0;
     }
 
     long oldestReadNanos() {

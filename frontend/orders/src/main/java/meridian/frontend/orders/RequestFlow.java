@@ -6,6 +6,7 @@ import meridian.delivery.orders.Standing;
 import meridian.delivery.orders.Waste;
 import meridian.platform.Miniature;
 import meridian.protocol.Envelope;
+import meridian.protocol.soup.Closes;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.OrderEntry;
 import org.agrona.DirectBuffer;
@@ -37,11 +38,11 @@ final class RequestFlow {
     private Backlog backlog;
 
     private Place place;
+    private Closes waitingCloses;
 
     private int waiting;
     private int inFlight;
     private long lastSentId;
-    private int waitingCloses;
     private long lastOrderNanos;
     private int sentSinceVisit;
     private float usualPerVisit;
@@ -121,15 +122,17 @@ final class RequestFlow {
         if (backlog == null) {
             backlog = intake.newBacklog();
             place = new Place(intake.admission(), this);
+            waitingCloses = new Closes();
         }
         long readNanos = intake.clockNanos();
         long firstSentNanos = firstSent.of(request, offset, length, readNanos, intake.venueNanos());
-        boolean spared = waitingCloses < OrderEntry.CLOSES_IN_WINDOW && Envelope.isClose(request, offset, length);
-        backlog.add(readNanos, firstSentNanos, spared, request, offset, length);
-        waitingCloses += spared ? 1 : 0;
+        boolean isClose = Envelope.isClose(request, offset, length);
+        boolean isAlwaysAllowed = isClose && waitingCloses.haveRoomFor(Closes.instrumentId(request, offset, length));
+        backlog.add(readNanos, firstSentNanos, request, offset, length);
+        waitingCloses.add(request, offset, length);
         waiting++;
 
-        if (!spared) {
+        if (!isAlwaysAllowed) {
             boolean isOrder = Envelope.isSheddable(request, offset, length);
             // It may have been in the socket for the whole of a long cycle, and so have been sent before a warning
             // came.
@@ -163,13 +166,13 @@ final class RequestFlow {
         if (late) {
             intake.admission().window().onShed();
         }
-        if (late && isOrder && !expired && !backlog.oldestIsSpared()) {
+        if (late && isOrder && !expired && !Envelope.isClose(request, offset, length)) {
             intake.shed(sessionId, epoch, request, offset, length);
         } else {
             intake.request(sessionId, epoch, request, offset, length);
         }
         onSent(Envelope.requestId(request, offset));
-        waitingCloses -= backlog.oldestIsSpared() ? 1 : 0;
+        waitingCloses.remove(request, offset, length);
         backlog.removeOldest();
         waiting--;
     }

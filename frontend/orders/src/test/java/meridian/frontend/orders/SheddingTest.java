@@ -16,6 +16,7 @@ import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.FixRequestEncoder;
 import meridian.protocol.sbe.FixRequestKind;
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -112,16 +113,17 @@ class SheddingTest {
     }
 
     @Test
-    void aSessionsFirstSixteenClosesAreNotShed() {
+    void noCloseIsShed() {
         BareClient alice = waitingBehindAFlood();
         alice.orders(1, 1);
-        LongStream.rangeClosed(2, 18).forEach(id -> alice.request(Messages.close(id)));
+        LongStream.rangeClosed(2, 201).forEach(id -> alice.request(Messages.close(id)));
+        alice.orders(202, 202);
 
         endOutageAfter(1_200);
 
         List<RejectReason> reasons = reasons(alice);
-        assertThat(reasons).hasSize(18).startsWith(RejectReason.Overloaded).endsWith(RejectReason.Overloaded);
-        assertThat(reasons.subList(1, 17)).containsOnly(RejectReason.InvalidField);
+        assertThat(reasons).hasSize(202).startsWith(RejectReason.Overloaded).endsWith(RejectReason.Overloaded);
+        assertThat(reasons.subList(1, 201)).containsOnly(RejectReason.InvalidField);
     }
 
     @Test
@@ -142,10 +144,44 @@ class SheddingTest {
     }
 
     @Test
+    void aTraderWithAFullWindowCanCloseEachOfManyPositions() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        venue.quorum = false;
+        IntStream.range(0, 100).forEach(slice -> alice.offer(Messages.close(0)));
+        venue.runMillis(1_300);
+        assertThat(alice.offer(Messages.close(0))).isZero();
+
+        assertThat(IntStream.rangeClosed(2, 201).filter(instrument -> alice.offer(close(0, instrument)) != 0))
+                .hasSize(200);
+
+        endOutageAfter(10);
+        assertThat(alice.count(RejectReason.UnknownInstrument)).isEqualTo(200);
+    }
+
+    /** Otherwise her order would be shed after half a second. */
+    @Test
+    void andIsNotTakenToIgnoreAWarningForThat() {
+        BareClient alice = waitingBehindAFloodOf(14_000);
+        alice.orders(1, 1);
+        venue.runMillis(600);
+        IntStream.rangeClosed(2, 201).forEach(id -> alice.request(close(id, id)));
+
+        endOutageAfter(10);
+
+        assertThat(reasons(alice)).hasSize(200).containsOnly(RejectReason.UnknownInstrument);
+    }
+
+    @Test
     void aCloseThatDoesNotReduceIsWaste() {
         var rejection = Messages.of(new RejectedEncoder(), rejected -> rejected.reason(RejectReason.WouldNotReduce));
 
         assertThat(Waste.isRefusal(RejectedEncoder.TEMPLATE_ID, rejection, 0)).isTrue();
+    }
+
+    private static UnsafeBuffer close(long clientOrderId, int instrumentId) {
+        UnsafeBuffer close = Messages.close(clientOrderId);
+        new NewOrderEncoder().wrap(close, Envelope.HEADER_BYTES).instrumentId((short) instrumentId);
+        return close;
     }
 
     private BareClient waitingBehindAFlood() {

@@ -126,7 +126,7 @@ final class Phases {
                 schedule.kind(),
                 schedule.instrumentId(),
                 session.hasRoomForOrders(),
-                session.hasRoomForCloses())) {
+                session.roomToClose())) {
             stopwatch.onSend(schedule.dueNanos(), nanos);
             floor.onRefused(session.trader(), schedule.dueNanos(), flow.wasClose(), nanos);
             return;

@@ -1,6 +1,7 @@
 package meridian.harness.load;
 
 import java.net.InetSocketAddress;
+import java.util.function.IntPredicate;
 import meridian.client.SessionConfig;
 import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
@@ -23,6 +24,7 @@ final class TraderSession implements SessionListener {
     private final Trader trader;
     private final int sessionId;
     private final Session session;
+    private final IntPredicate roomToClose = this::hasRoomToClose;
     private final int seat;
     /** Each is twice a due time, plus one for a close. The oldest is kept apart, since it is nearly always the only one. */
     private final LongArrayQueue laterDueTimes;
@@ -59,8 +61,12 @@ final class TraderSession implements SessionListener {
         return failed || session.hasRoomForOrders();
     }
 
-    boolean hasRoomForCloses() {
-        return failed || session.hasRoomForCloses();
+    IntPredicate roomToClose() {
+        return roomToClose;
+    }
+
+    private boolean hasRoomToClose(int instrumentId) {
+        return failed || session.hasRoomToClose(instrumentId);
     }
 
     boolean isConnected() {

@@ -3,6 +3,7 @@ package meridian.harness.traffic;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import meridian.harness.workload.Fault;
 import meridian.harness.workload.Mix;
 import meridian.harness.workload.Mix.Kind;
@@ -144,7 +145,7 @@ public final class OrderFlow {
     }
 
     public void write(Trader trader, long clientOrderId, Kind intended, int instrumentId) {
-        write(trader, clientOrderId, intended, instrumentId, true, true);
+        write(trader, clientOrderId, intended, instrumentId, true, anyInstrument -> true);
     }
 
     /** Returns false, and writes nothing, if what the trader wants to send is an order and there is no room for one. */
@@ -154,7 +155,7 @@ public final class OrderFlow {
             Kind intended,
             int instrumentId,
             boolean roomForOrders,
-            boolean roomForCloses) {
+            IntPredicate roomToClose) {
         Kind kind = holdingBookSize(intended, trader.openOrders.size() > 0);
         if (kind == Kind.CLOSE && trader.positions.size() == 0) {
             kind = Kind.IOC;
@@ -164,7 +165,7 @@ public final class OrderFlow {
         }
         newestKind = kind;
         sent[kind.ordinal()]++;
-        if (!(kind == Kind.CLOSE ? roomForCloses : roomForOrders) && kind != Kind.CANCEL && kind != Kind.MASS_CANCEL) {
+        if (!roomForOrders && kind != Kind.CLOSE && kind != Kind.CANCEL && kind != Kind.MASS_CANCEL) {
             return false;
         }
         if (kind == Kind.LIMIT && crowding.write(request, trader, clientOrderId, priceFactor, random)) {
@@ -177,7 +178,9 @@ public final class OrderFlow {
             case IOC, FOK, MARKET -> aggressive(trader, clientOrderId, instrumentId, kind);
             case MASS_CANCEL -> request.massCancel(clientOrderId, instrumentId);
             case QUOTE -> quote(clientOrderId, instrumentId);
-            case CLOSE -> close(trader.positions, clientOrderId, instrumentId);
+            case CLOSE -> {
+                return close(trader.positions, clientOrderId, instrumentId, roomToClose);
+            }
             case STOP -> stop(trader, clientOrderId, instrumentId);
         }
         return true;
@@ -315,15 +318,19 @@ public final class OrderFlow {
     }
 
     /** For up to half of its position on that instrument, or of another if it has none there. */
-    private void close(OwnPositions positions, long clientOrderId, int instrumentId) {
+    private boolean close(OwnPositions positions, long clientOrderId, int instrumentId, IntPredicate room) {
         int there = positions.indexOf(instrumentId);
         int index = there < 0 ? random.nextInt(positions.size()) : there;
+        if (!room.test(positions.instrumentId(index))) {
+            return false;
+        }
         long held = positions.signedLots(index);
         int lots = 1 + random.nextInt((int) Math.min(Market.LEVERAGED_POSITION_LOTS, (Math.abs(held) + 1) / 2));
         request.order(clientOrderId, positions.instrumentId(index), held > 0 ? Side.Sell : Side.Buy, 0, lots)
                 .orderType(OrderType.Market)
                 .timeInForce(TimeInForce.ImmediateOrCancel)
                 .reduceOnly(Flag.Yes);
+        return true;
     }
 
     /** The density falls in a straight line from the mid to the edge of the book. */

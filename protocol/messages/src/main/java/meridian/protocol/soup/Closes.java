@@ -1,0 +1,53 @@
+package meridian.protocol.soup;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.NewOrderDecoder;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntCounterMap;
+
+/**
+ * Counts the reduce-only orders among a session's outstanding requests. Each position has room of its own beyond the session's window, so
+ * that closing some positions never keeps a trader in another.
+ */
+public final class Closes {
+    /** None until the first close, since most sessions never send one. */
+    private Int2IntCounterMap byInstrument;
+
+    private int size;
+
+    /** Both kinds of order begin alike. */
+    public static int instrumentId(DirectBuffer close, int offset, int length) {
+        int order = offset + Envelope.cargoOffset(close, offset, length) + Envelope.HEADER_BYTES;
+        return close.getShort(order + NewOrderDecoder.instrumentIdEncodingOffset(), LITTLE_ENDIAN);
+    }
+
+    public boolean haveRoomFor(int instrumentId) {
+        return byInstrument == null || byInstrument.get(instrumentId) < OrderEntry.CLOSES_IN_WINDOW;
+    }
+
+    /** On all instruments together. */
+    public int size() {
+        return size;
+    }
+
+    /** Anything but a close is ignored. */
+    public void add(DirectBuffer request, int offset, int length) {
+        count(request, offset, length, 1);
+    }
+
+    public void remove(DirectBuffer request, int offset, int length) {
+        count(request, offset, length, -1);
+    }
+
+    private void count(DirectBuffer request, int offset, int length, int change) {
+        if (Envelope.isClose(request, offset, length)) {
+            if (byInstrument == null) {
+                byInstrument = new Int2IntCounterMap(0);
+            }
+            byInstrument.addAndGet(instrumentId(request, offset, length), change);
+            size += change;
+        }
+    }
+}
