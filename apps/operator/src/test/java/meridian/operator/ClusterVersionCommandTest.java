@@ -47,7 +47,7 @@ class ClusterVersionCommandTest {
     @Test
     void theVersionIsActivatedRolledBackAndFinalisedAroundAnOldReplica() throws IOException {
         Path directory = home.resolve("venue");
-        Distribution next = nextRelease();
+        Distribution next = nextRelease(home);
         ClusterLayout layout = Layout.COMPACT.withTwoFrontEnds(directory).count("matching", 4);
         Launch launch = Launch.supervised().withFlags("-XX:TieredStopAtLevel=1");
         // A witness proposes the Genesis, so the venue begins on this release's version.
@@ -86,6 +86,7 @@ class ClusterVersionCommandTest {
             cluster.process(SPARE).stop();
             Await.until("the activation", TIMEOUT, () -> askForTheNextVersion(cluster));
             Shell.succeed(directory, "cluster-version --activate " + NEXT);
+            assertThatAnOldSequencerHoldsBackTheFinalisation(cluster, directory, next);
             Shell.succeed(directory, "cluster-version --finalise " + NEXT);
             awaitVersion(directory, NEXT + " is active, and final");
             assertThatTheOldReleaseStartsNowhere(cluster, next);
@@ -103,6 +104,14 @@ class ClusterVersionCommandTest {
         }
     }
 
+    private static void assertThatAnOldSequencerHoldsBackTheFinalisation(
+            LocalCluster cluster, Path directory, Distribution next) {
+        restartASequencer(cluster, Distribution.current());
+        assertThat(Shell.on(directory, "cluster-version --finalise " + NEXT).output())
+                .contains("not known to have cluster version " + NEXT + ": sequencer-1.");
+        restartASequencer(cluster, next);
+    }
+
     private static void assertThatTheOldReleaseStartsNowhere(LocalCluster cluster, Distribution next) {
         for (NodeConfig node : cluster.running()) {
             Await.until(
@@ -112,8 +121,12 @@ class ClusterVersionCommandTest {
             assertThatThrownBy(() -> DataFormat.check(node.directory()))
                     .hasMessageContaining("cluster version " + NEXT + ", which is final");
         }
+        restartASequencer(cluster, next); // It reads entries of both versions.
+    }
+
+    private static void restartASequencer(LocalCluster cluster, Distribution release) {
         cluster.process("sequencer-1").stop();
-        cluster.start("sequencer-1", next); // It reads entries of both versions.
+        cluster.start("sequencer-1", release);
         Await.until(
                 "the sequencers",
                 TIMEOUT,
@@ -153,7 +166,7 @@ class ClusterVersionCommandTest {
         assertThat(Shell.succeed(directory, "order buy 0.01 BTC-USD")).containsIgnoringCase("filled");
     }
 
-    private Distribution nextRelease() throws IOException {
+    static Distribution nextRelease(Path home) throws IOException {
         String source = Files.readString(
                 Path.of("../../protocol/messages/src/main/java/meridian/protocol/version/KnownVersions.java"));
         String added = ", new ClusterVersion(" + NEXT + ", " + Core.newestRules() + "));";

@@ -62,6 +62,10 @@ final class Session {
     long reportsKept;
     long origin;
     long firstLostReport;
+    boolean toldOfLoss;
+    long logonSendingTime;
+    long logonMillis;
+    long overtakenLag;
 
     // Of a firm's first session.
     final List<Session> laterSessions = new ArrayList<>();
