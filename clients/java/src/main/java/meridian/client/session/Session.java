@@ -113,7 +113,7 @@ public final class Session implements Duty {
         return !window.isFull(unanswered.oldest().madeNanos, excusedNanos(nowNanos), nowNanos);
     }
 
-    /** The same for a reduce-only order, of which a few always have room on each instrument. */
+    /** The same for a reduce-only order, of which a few always have room, as has the first on each instrument. */
     public boolean hasRoomToClose(int instrumentId) {
         return unanswered.closes().haveRoomFor(instrumentId) || hasRoomForOrders();
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 
 /** Traders who keep to their windows. They are as busy as Zipf's law says, and two requests in five cancel a session's last order. */
 final class Crowd {
@@ -16,6 +17,8 @@ final class Crowd {
 
     /** The ranks of those who keep none even so. */
     IntPredicate ignoresWindow = rank -> false;
+
+    DirectBuffer order = Messages.order(0);
 
     private final SteppedVenue venue;
     private final double[] shares;
@@ -56,8 +59,7 @@ final class Crowd {
             lastOrders[rank] = 0;
         } else {
             LibraryClient trader = traders.get(rank);
-            lastOrders[rank] =
-                    keepsWindows && !ignoresWindow.test(rank) ? trader.offerOrder() : trader.send(Messages.order(0));
+            lastOrders[rank] = keepsWindows && !ignoresWindow.test(rank) ? trader.offer(order) : trader.send(order);
         }
     }
 

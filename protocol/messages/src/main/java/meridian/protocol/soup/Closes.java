@@ -8,8 +8,9 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntCounterMap;
 
 /**
- * Counts the reduce-only orders among a session's outstanding requests. Each position has room of its own beyond the session's window, so
- * that closing some positions never keeps a trader in another.
+ * Counts the reduce-only orders among a session's outstanding requests. A few have room beyond the session's window, and so has
+ * the first on each instrument, so that closing some positions never keeps a trader in another. More room would make everybody late when
+ * most orders are closes. See {@code journal/775}.
  */
 public final class Closes {
     /** None until the first close, since most sessions never send one. */
@@ -24,7 +25,7 @@ public final class Closes {
     }
 
     public boolean haveRoomFor(int instrumentId) {
-        return byInstrument == null || byInstrument.get(instrumentId) < OrderEntry.CLOSES_IN_WINDOW;
+        return size < OrderEntry.CLOSES_IN_WINDOW || byInstrument.get(instrumentId) == 0;
     }
 
     /** On all instruments together. */

@@ -22,7 +22,7 @@ public final class OrderEntry {
     /** A client sends no order while its oldest request without an outcome is older than this. A failover is over in less. */
     public static final long WINDOW_NANOS = MILLISECONDS.toNanos(1_250);
 
-    /** Whatever its window says, a session may have so many reduce-only orders without an outcome on each instrument. */
+    /** Whatever its window says, a session may have so many reduce-only orders without an outcome. See {@link Closes}. */
     public static final int CLOSES_IN_WINDOW = 16;
 
     private OrderEntry() {}
