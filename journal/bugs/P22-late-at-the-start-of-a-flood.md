@@ -22,7 +22,9 @@ That is one run, and the plain `overload` had held twice on orders before the ch
 
 ## Test
 
-None repeats this run. `BoundedWaitTest.whenALongElectionComesASecondIntoAnOverload` has the likely cause, and passes. So does `evenIfTheDesksAreShortOfProcessorTime`, since [slow desks warn sooner](../534-slow-desks-warn-sooner.md).
+`ColdFloodTest.sessionsThatKeepTheirWindowsAreAnsweredInTime` is expected to fail. It gives the venue a quarter of its speed at first, which is a guess at what cold code does. [Journal 775](../775-what-the-venue-owes.md) has what was tried against it.
+
+`BoundedWaitTest.whenALongElectionComesASecondIntoAnOverload` has the likely cause, and passes. So does `evenIfTheDesksAreShortOfProcessorTime`, since [slow desks warn sooner](../534-slow-desks-warn-sooner.md).
 
 ## Cost
 
@@ -30,4 +32,4 @@ None.
 
 ## Still open
 
-At the very start of a flood, a session that kept its window once waited 2.03 s. The likely cause has been mended since, but that is not proved, and no test repeats the run; the nearest is `BoundedWaitTest.evenIfTheDesksAreShortOfProcessorTime`. On later code the outsider's `overload`, whose clients keep no window, had orders wait 2.3 s in [run 134](../200-the-promises-checked-after-the-fixes.md#every-run) (the queries of that run are [P24](P24-queries-starved-in-an-overload.md)), and 3.0 s in [run 160](../201-margin-feeds-and-foreign-disks.md#every-run), and whether the fixes of O7 or C2 had a part in that is not known.
+At the very start of a flood, a session that kept its window once waited 2.03 s. The likely cause has been mended since, but that is not proved, and `ColdFloodTest` shows another. On later code the outsider's `overload`, whose clients keep no window, had orders wait 2.3 s in [run 134](../200-the-promises-checked-after-the-fixes.md#every-run) (the queries of that run are [P24](P24-queries-starved-in-an-overload.md)), and 3.0 s in [run 160](../201-margin-feeds-and-foreign-disks.md#every-run), and whether the fixes of O7 or C2 had a part in that is not known.

@@ -66,24 +66,49 @@ class LostZoneTest {
                 .isZero();
     }
 
+    /** The zone is lost when the requests that wait there are oldest. */
+    @Test
+    @ExpectedToFail(value = "X37: a move begins with 800 ms already spent", withExceptions = AssertionError.class)
+    void outcomesAreInTimeAtTwiceCapacity() {
+        SteppedVenue venue = SteppedVenue.inZones("a", "a", "b", "b", "c", "c");
+
+        assertThat(loseAZoneInAnOverload(venue, 40, 0).worstWaitMillis()).isLessThan(2_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "LT1: desks take a slow link for a queue", withExceptions = AssertionError.class)
+    void slowAnswersDoNotLeaveTheVenueIdle() {
+        SteppedVenue venue = SteppedVenue.inZones("a", "a", "b", "b", "c", "c");
+        Crowd crowd = loseAZoneInAnOverload(venue, 30, 200);
+        int before = venue.sequence.entries.size();
+
+        crowd.trade(30, 1_000);
+
+        assertThat(venue.sequence.entries.size() - before).as("of 20,000").isGreaterThan(15_000);
+    }
+
     @Test
     @ExpectedToFail(
             value = "a move, an election and the queue of an overload add up",
             withExceptions = AssertionError.class)
     void evenInAnOverloadWithSlowAnswers() {
         SteppedVenue venue = SteppedVenue.inZones("a", "a", "b", "b", "c", "c");
+
+        assertThat(loseAZoneInAnOverload(venue, 30, 200).worstWaitMillis()).isLessThan(2_000);
+    }
+
+    private static Crowd loseAZoneInAnOverload(SteppedVenue venue, int requestsPerMilli, int delayMillis) {
         Crowd crowd = new Crowd(venue, 1_500);
         venue.sequence.recordsPerMilli = 20;
-        crowd.trade(30, 1_500);
+        crowd.trade(requestsPerMilli, 1_500);
 
         venue.frontEnds().subList(0, 2).forEach(frontEnd -> frontEnd.frozen = true);
-        venue.frontEnds().forEach(frontEnd -> frontEnd.downlink.delayMillis = 200);
+        venue.frontEnds().forEach(frontEnd -> frontEnd.downlink.delayMillis = delayMillis);
         venue.quorum = false;
-        crowd.trade(30, ELECTION_MILLIS);
+        crowd.trade(requestsPerMilli, ELECTION_MILLIS);
         venue.quorum = true;
-        crowd.trade(30, 5_000);
-
-        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+        crowd.trade(requestsPerMilli, 5_000);
+        return crowd;
     }
 
     private static SteppedVenue onMachinesOfTheirOwn() {
