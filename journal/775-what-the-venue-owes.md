@@ -46,8 +46,8 @@ Each cell has the worst wait in ms, and the thousands of orders that were accept
 A second's worth, which was the plan, is far worse than today: credit goes by demand and turns go by fairness, so the busiest sessions queue until they are shed.
 A quarter of a second is the best design here. But it still takes 2,305 ms with the long election, and in a flood it refused the quiet half of the sessions 2,255 orders instead of 557. We did not measure what it refuses in a burst on an idle venue.
 
-**Sooner by age** (`sooner-by-age.patch`) needs no change of protocol. We lost the zone in nine scenes, seven of which differ only in the moment. Two were late before and none afterwards, with 1,947 ms at worst, but five became slower, by up to 240 ms.
-The quiet half had 1,502 orders refused instead of 557. And it failed one of the desks' 543 tests: `windowsCostTheVenueNoOrders` had 97.8% where it asks for 98%. A gain of 50 ms to spare was not worth that, or another constant chosen against the tests.
+**Sooner by age** (`sooner-by-age.patch`) needs no change of protocol. We lost the zone in nine scenes, seven of which differ only in the moment. Two were late before and none afterwards, with 1,947 ms at worst, but four became slower, by up to 240 ms.
+The quiet half had 1,502 orders refused instead of 557. And it failed one of the desks' 543 tests: `windowsCostTheVenueNoOrders` had 97.8% where it asks for 98%. A margin of 50 ms was not worth that, or another constant chosen against the tests.
 
 ## Room for closes
 
