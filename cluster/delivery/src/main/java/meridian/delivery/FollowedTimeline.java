@@ -16,6 +16,10 @@ final class FollowedTimeline {
         startedNanos = batch.timelineStartedNanos();
     }
 
+    boolean has(OutputDecoder batch) {
+        return known && batch.timelineId() == id;
+    }
+
     void forget() {
         known = false;
     }

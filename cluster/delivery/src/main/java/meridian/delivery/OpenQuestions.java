@@ -37,6 +37,9 @@ final class OpenQuestions {
         /** Null until the first refusal. Then it has the replicas that may still help. */
         List<NodeConfig> awaited;
 
+        /** Those of them that have declined a connection. They are tried again until the time is up. */
+        List<NodeConfig> declining;
+
         long oldestKept = Long.MAX_VALUE;
 
         Open(long id, long leastSequence, int topic, DirectBuffer body, Asker asker) {
@@ -129,6 +132,7 @@ final class OpenQuestions {
         }
         if (question.awaited == null) {
             question.awaited = new ArrayList<>(replicas);
+            question.declining = new ArrayList<>();
             question.sinceNanos = nowNanos;
             pursue(question, null, nowNanos);
         }
@@ -172,13 +176,17 @@ final class OpenQuestions {
         }
         // Last, since whoever is told may ask again at once.
         if (refused != null) {
-            refused.forEach(question -> question.asker.onRefused(question.awaited.isEmpty() ? question.oldestKept : 0));
+            refused.forEach(question -> question.asker.onRefused(
+                    question.declining.containsAll(question.awaited) ? question.oldestKept : 0));
         }
     }
 
     /** Returns whether a question that has been refused is worth keeping open. */
     private boolean pursue(Open question, NodeConfig notRunning, long nowNanos) {
-        question.awaited.remove(notRunning);
+        if (question.awaited.remove(notRunning)) {
+            question.awaited.add(notRunning); // Any other is tried first.
+            question.declining.add(notRunning);
+        }
         for (NodeConfig replica : question.awaited) {
             if (!isServing(replica, sources[0]) && !isServing(replica, sources[sources.length - 1])) {
                 third.want(replica, nowNanos);

@@ -51,10 +51,10 @@ public record Replay(int key, long from, int limit) {
         /**
          * Leaves it empty, for another question.
          *
-         * @param oldestRetained 0 unless the first message asked for is gone
+         * @param verdict for a replay, 0 unless the first message asked for is gone, and then the oldest that is not. See also {@link MissedOutput}
          */
-        public void answer(Question question, long oldestRetained) {
-            bytes.putLong(0, oldestRetained);
+        public void answer(Question question, long verdict) {
+            bytes.putLong(0, verdict);
             int answerLength = length;
             length = Long.BYTES;
             question.answer(bytes, 0, answerLength);

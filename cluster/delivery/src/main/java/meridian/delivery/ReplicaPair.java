@@ -251,18 +251,23 @@ public final class ReplicaPair {
         if (!started) {
             startAfter(output.after());
         }
-        long before = position;
         if (output.through() >= position) {
             timeline.follow(output);
         }
+        takeMessages(source, batch, batch.bodyOffset(), output.through(), output.venueNanos());
+    }
+
+    /** They must begin no later than just after the position. */
+    void takeMessages(Source source, Frame batch, int offset, long through, long throughNanos) {
+        long before = position;
         // First, so that a question which a message prompts goes to a replica that has reached that message.
-        if (output.through() > position || venueNanos == 0) {
-            position = Math.max(position, output.through());
-            venueNanos = Math.max(venueNanos, output.venueNanos());
+        if (through > position || venueNanos == 0) {
+            position = Math.max(position, through);
+            venueNanos = Math.max(venueNanos, throughNanos);
             advancedNanos = position > before ? clock.nanoTime() : advancedNanos;
         }
         DirectBuffer messages = batch.bytes();
-        for (int at = batch.bodyOffset(), next; at < batch.length(); at = next) {
+        for (int at = offset, next; at < batch.length(); at = next) {
             next = Messages.next(messages, at);
             long sequence = Envelope.sequence(messages, at + Messages.HEADER_BYTES);
             if (privateCopies != null && Messages.key(messages, at) != Channel.ACCESS_KEY) {
@@ -312,7 +317,7 @@ public final class ReplicaPair {
         listener.onStart(sequence);
     }
 
-    /** A new link starts wherever its replica is. Only the other link can bring what came before, so it is given time. */
+    /** A new link starts wherever its replica is. The other link is given time to bring what came before, and then the new one is asked for it. */
     private void acceptGap(long nowNanos) {
         Source earliest = null;
         boolean mayBeFilled = false;
@@ -324,7 +329,18 @@ public final class ReplicaPair {
             }
         }
         long patienceNanos = stalledNanos(nowNanos) > BEHIND_NANOS ? STALLED_NANOS : CATCH_UP_NANOS;
-        if (earliest != null && (!mayBeFilled || earliest.earlyNanos(nowNanos) > patienceNanos)) {
+        if (earliest == null || (mayBeFilled && earliest.earlyNanos(nowNanos) <= patienceNanos - STALLED_NANOS)) {
+            return;
+        }
+        // Where a response went depends on logins that a gateway replica no longer knows.
+        boolean canBeBridged = role != NodeRole.GATEWAY && earliest.startsIn(timeline);
+        if (canBeBridged && role == NodeRole.RISK) {
+            position = earliest.startsAfter(); // It has no output to miss.
+            takeEarlyFrames();
+            return;
+        }
+        mayBeFilled |= canBeBridged && earliest.askForOutputAfter(position);
+        if (!mayBeFilled || earliest.earlyNanos(nowNanos) > patienceNanos) {
             status.onGap(position, earliest.startsAfter());
             startAfter(earliest.startsAfter());
             earliest.takeEarlyFrames();

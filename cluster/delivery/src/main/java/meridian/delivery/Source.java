@@ -8,6 +8,7 @@ import meridian.platform.Clock;
 import meridian.platform.NodeConfig;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
+import meridian.protocol.links.AnswerDecoder;
 import meridian.protocol.links.AudienceEncoder;
 import meridian.protocol.links.OutputDecoder;
 import meridian.protocol.links.PingEncoder;
@@ -53,6 +54,11 @@ final class Source implements LinkHandler {
     private boolean disksAreFull;
     private long haltedAt;
 
+    /** Null unless it has been asked for that, and has yet to bring any. */
+    private MissedOutput missed;
+
+    private boolean lacksMissed;
+
     Source(
             ReplicaPair pair,
             NodeConfig replica,
@@ -97,6 +103,12 @@ final class Source implements LinkHandler {
             appliedByRisk = pong.appliedByRisk();
             disksAreFull = pong.disksAreFull() != 0;
             haltedAt = pong.haltedAt();
+            return;
+        }
+        if (missed != null
+                && incoming.template() == AnswerDecoder.TEMPLATE_ID
+                && incoming.as(new AnswerDecoder()).questionId() == MissedOutput.QUESTION_ID) {
+            onMissedOutput();
             return;
         }
         if (incoming.template() == OutputDecoder.TEMPLATE_ID) {
@@ -149,6 +161,32 @@ final class Source implements LinkHandler {
                 .leastSequence(leastSequence)
                 .topic(topic);
         outgoing.append(body, 0, body.capacity()).send(link);
+    }
+
+    /** While it {@link #isEarly}. Returns false once its replica has said that it cannot help. */
+    boolean askForOutputAfter(long position) {
+        if (missed == null && !lacksMissed) {
+            missed = new MissedOutput(position, startsAfter());
+            ask(MissedOutput.QUESTION_ID, 0, MissedOutput.TOPIC, missed.encode());
+        }
+        return !lacksMissed;
+    }
+
+    private void onMissedOutput() {
+        long reached = incoming.bodyLength() < MissedOutput.MESSAGES_OFFSET
+                ? 0
+                : incoming.bytes().getLong(incoming.bodyOffset());
+        lacksMissed = reached <= missed.after() || reached > missed.through();
+        missed = null;
+        if (!lacksMissed && isEarly()) {
+            pair.takeMessages(this, incoming, incoming.bodyOffset() + MissedOutput.MESSAGES_OFFSET, reached, 0);
+            pair.takeEarlyFrames();
+        }
+    }
+
+    /** While it {@link #isEarly}. */
+    boolean startsIn(FollowedTimeline timeline) {
+        return timeline.has(early.element().as(output));
     }
 
     void withdraw(long id) {

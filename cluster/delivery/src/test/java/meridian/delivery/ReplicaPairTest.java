@@ -373,6 +373,17 @@ class ReplicaPairTest {
         assertThat(replayFrom(5)).containsExactly("gone before 100");
     }
 
+    @Test
+    void oneResetDoesNotMakeAFeedGone() {
+        startAgainForMarketData();
+        FakeReplica keeper = third();
+        keeper.oldestKept = 1;
+        keeper.outlets.close();
+        scheduler.after(MILLISECONDS.toNanos(200), keeper::open);
+
+        assertThat(replayFrom(5)).containsExactly("message 5", "end");
+    }
+
     /** The replica runs on with all its messages, and its connections are declined as by a firewall that resets them. */
     @Test
     @ExpectedToFail(

@@ -21,6 +21,11 @@ public interface History {
         return count == 0;
     }
 
+    /** As {@link meridian.replica.output.RecentOutput#readRecords}, for records that are certified. */
+    default long readRecords(long after, long through, OutputHandler handler) {
+        return after;
+    }
+
     /** Whether the message can be had with no wait for an archive. */
     default boolean hasAtHand(Channel channel, int key, long number) {
         var probe = new Reader() {

@@ -24,7 +24,7 @@ class RiskBehindTest {
     @ParameterizedTest
     @CsvSource({"1", "2"})
     void frontEndsMakeWayWhileTheRiskReplicasCatchUpAndNotWhileTheyAreStopped(long seed) {
-        try (Venue venue = new Venue(seed, Layout.COMPACT, Fabric.Tap.NONE, RiskBehindTest::needingNoArchive)) {
+        try (Venue venue = new Venue(seed, Layout.COMPACT, Fabric.Tap.NONE, RiskBehindTest::keepingHistory)) {
             Simulation simulation = new Simulation(venue);
             List<Machine> risk = venue.machines(node -> node.is(NodeRole.RISK));
             List<Machine> frontEnds = venue.machines(node -> node.is(NodeRole.ORDERS));
@@ -139,13 +139,6 @@ class RiskBehindTest {
         long before = risk.admin().number("liquidations_proposed");
         venue.scheduler.runFor(SECONDS.toNanos(2));
         return risk.admin().number("liquidations_proposed") - before;
-    }
-
-    /** The risk replicas are the snapshotters too. While both are stopped, a burst must not outrun a gateway's few kilobytes of output. */
-    private static ClusterConfig needingNoArchive(ClusterConfig drawn) {
-        Map<Setting, Long> settings = new EnumMap<>(keepingHistory(drawn).settings());
-        settings.put(Setting.RECENT_OUTPUT_MB, Setting.RECENT_OUTPUT_MB.max());
-        return new ClusterConfig(drawn.name(), drawn.operatorCredential(), drawn.nodes(), settings);
     }
 
     private static ClusterConfig keepingHistory(ClusterConfig drawn) {

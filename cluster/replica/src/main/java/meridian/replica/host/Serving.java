@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.core.Core;
 import meridian.delivery.Outlets;
+import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.net.Network;
 import meridian.protocol.Channel;
@@ -22,6 +23,7 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     /** A role that has a backlog still gets to flush, and to look at its sockets. */
     private static final int MESSAGES_PER_CYCLE = 4096;
 
+    private static final int MESSAGES_PER_REREADING = Miniature.size(16_384, 4);
     private static final int ANSWERS_PER_CYCLE = 1024;
     private static final long BUSY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
     private static final long LONGEST_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -161,6 +163,11 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     @Override
     public boolean readNewest(Channel channel, int[] keys, int count, OutputHandler handler) {
         return recent.readNewest(channel, keys, count, handler);
+    }
+
+    @Override
+    public long readRecords(long after, long through, OutputHandler handler) {
+        return recent.readRecords(after, Math.min(through, certified), MESSAGES_PER_REREADING, handler);
     }
 
     /** The archive may be ahead of this replica, so it is asked only for what memory lacks. */

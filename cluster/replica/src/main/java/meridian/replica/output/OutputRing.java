@@ -166,6 +166,31 @@ public final class OutputRing implements OutputHandler {
         return position >= tail;
     }
 
+    /**
+     * For the reader. Finds an entry that is no later than the first of the records after this one, and near it. Unless that position is
+     * still {@link #holds held}, some of their output is gone.
+     */
+    long positionBefore(long afterSequence) {
+        long found = tail;
+        if (forgottenThrough() > afterSequence) {
+            return 0;
+        }
+        for (long low = found / PAGE_BYTES, high = taken / PAGE_BYTES - 1; low <= high; ) {
+            long middle = (low + high) / 2;
+            long lastByte = (middle + 1) * PAGE_BYTES - 1;
+            long end = pageEnds[page(lastByte)];
+            boolean isBefore = pageLastSequences[page(lastByte)] <= afterSequence;
+            boolean isHeld = holds(lastByte);
+            if (isBefore || !isHeld) {
+                found = isHeld ? end : 0;
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return found;
+    }
+
     void prepareMemory() {
         memory.prepareAfter(published - capacity);
     }

@@ -196,6 +196,32 @@ public final class RecentOutput {
         return true;
     }
 
+    /**
+     * Hands over again, in order, the output of released records. After {@code limit} messages it stops at the end of a record.
+     *
+     * @return the number up to which it has handed over all output. If that is {@code after}, whatever it has handed over is void
+     */
+    public long readRecords(long after, long through, int limit, OutputHandler handler) {
+        ExpandableArrayBuffer entry = new ExpandableArrayBuffer();
+        long position = ring.positionBefore(after);
+        long previous = after;
+        for (int count = 0; position < released; position += Entries.sizeOf(entry.getInt(LENGTH))) {
+            if (!copy(position, entry, 0)) {
+                return after;
+            }
+            long sequence = entry.getLong(SEQUENCE);
+            if (sequence > through || (count >= limit && sequence != previous)) {
+                return Math.min(through, sequence - 1);
+            }
+            if (sequence > after) {
+                Entries.deliver(entry, 0, handler);
+                previous = sequence;
+                count++;
+            }
+        }
+        return through;
+    }
+
     private long copyBackTo(int stream, long from, int limit, ExpandableArrayBuffer copies, IntArrayList found) {
         // A stream may have a gap among the records that lost output, so theirs counts as gone.
         long lostThrough = ring.lostThrough();

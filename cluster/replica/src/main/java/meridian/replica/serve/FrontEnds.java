@@ -9,6 +9,7 @@ import meridian.delivery.Lag;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.LoginVerdict.Access;
+import meridian.delivery.MissedOutput;
 import meridian.delivery.Outlets;
 import meridian.delivery.Question;
 import meridian.delivery.Replay;
@@ -149,6 +150,7 @@ public final class FrontEnds {
     private void onQuestion(Question question) {
         switch (question.topic()) {
             case Question.REPLAY -> replay(question);
+            case MissedOutput.TOPIC -> sendMissed(question);
             case Question.LAG -> new Lag(replica.current(), replica.lagNanos()).answer(question);
             case Question.LOGIN ->
                 check(question, LoginClaim.decode(question.body()), verdict -> {
@@ -161,6 +163,20 @@ public final class FrontEnds {
                         .getOrDefault(question.topic(), Question::leaveUnanswered)
                         .accept(question);
         }
+    }
+
+    /** It gives only what every link is sent. A stream that needs a password may have holes anyway, which its reader fills. */
+    private void sendMissed(Question question) {
+        MissedOutput missed = MissedOutput.decode(question.body());
+        long reached = channel == Channel.RESPONSE
+                ? 0
+                : replica.history()
+                        .readRecords(missed.after(), missed.through(), (of, key, number, message, offset, length) -> {
+                            if (of == Channel.FEED || key == Channel.ACCESS_KEY) {
+                                result.onMessage(key, number, message, offset, length);
+                            }
+                        });
+        result.answer(question, reached);
     }
 
     private void replay(Question question) {

@@ -49,6 +49,17 @@ class GraceForRoleTest {
         expectNoLossIfLateBy(1_000);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "K31: the grace is longer than the 50 ms that are promised",
+            withExceptions = AssertionError.class)
+    void aStuckRoleHoldsTheCoreBackForNoMoreThanFiftyMilliseconds() {
+        applyUntilHeldBack();
+
+        assertThat(grace.holdsCoreBack(nowNanos + TimeUnit.MILLISECONDS.toNanos(51)))
+                .isFalse();
+    }
+
     private void expectNoLossIfLateBy(long millis) {
         applyUntilHeldBack();
         nowNanos += TimeUnit.MILLISECONDS.toNanos(millis);

@@ -161,6 +161,27 @@ class RecentOutputTest {
         assertThat(List.of(answered, refused)).allMatch(count -> count > 5_000);
     }
 
+    @Test
+    void pastRecordsAreReadAgainWholeOrNotAtAll() {
+        for (long record = 1; record <= 5_000; record++) {
+            emit(7, record, record, 40);
+            emit(8, record, record, 72);
+            recent.skip(record);
+        }
+        assertThat(ring.forgottenThrough()).isBetween(1L, 4_000L);
+
+        for (long after = 0; after < 5_000; after++) {
+            seen.clear();
+            long next = after + 1;
+            if (after < ring.forgottenThrough()) {
+                assertThat(recent.readRecords(after, 5_000, 1, reader)).isEqualTo(after);
+            } else {
+                assertThat(recent.readRecords(after, 5_000, 1, reader)).isEqualTo(next);
+                assertThat(seen).containsExactly(describe(7, next, next, 40), describe(8, next, next, 72));
+            }
+        }
+    }
+
     private void emit(int key, long number, long sequence, int length) {
         UnsafeBuffer message = new UnsafeBuffer(new byte[length]);
         message.putLong(8, sequence);
