@@ -27,6 +27,16 @@ their waiting stops certification, and every order waits for a subscriber's feed
 They could do without agreeing: give each witness a different grace, and let one go on waiting for as long as a majority is ahead of it. We did not build that. The waiting witness would fall up to 2 s behind, so a fault in another would then stop orders until it had caught up.
 Closing costs the role's clients a reconnection, and loses nothing. At 600,000 requests a second of a crash, the default ring holds about half a second before the 250 ms begin.
 
+## What spares the clients now
+
+If a role is closed in two replicas, the front ends for market data and drop copy take what they have missed from a third ([journal 760](../760-bridging-a-gap.md)). Traders still have to resume.
+
+## The promise of 50 ms
+
+Promise 76 lets a role hold the core for 50 ms, and the wait of 250 ms breaks it. With bounded memory it cannot be kept together with this fix: once a late role's ring is full, the core either waits or drops output.
+Going back to 50 ms would disconnect traders whenever two threads are that late in a burst. The wait begins only when five eighths of a ring are untaken, and delays no order unless it happens in two witnesses at once.
+`GraceForRoleTest.aStuckRoleHoldsTheCoreBackForNoMoreThanFiftyMilliseconds` is expected to fail.
+
 ## Test
 
 `GraceForRoleTest.aRoleThatIsAFifthOfASecondLateLosesNothing`. `RoleHostTest.aCoreThatServesOneRoleAloneWaitsForItUntilItCountsAsStuck`, which failed first, as did `OutputFlowTest`. `aRoleThatIsASecondLateLosesNothing` is expected to fail.
@@ -37,4 +47,4 @@ A role that is stuck holds its core up once for 250 ms, not 50.
 
 ## Still open
 
-In a witness, or a replica that serves several roles, a role whose thread is more than 250 ms late during a burst is closed and opened anew. If that happens in both its replicas at once, its clients are disconnected and resume from the archive, with nothing lost. Test: `GraceForRoleTest.aRoleThatIsASecondLateLosesNothing`.
+In a witness, or a replica that serves several roles, a role whose thread is more than 250 ms late during a burst is closed and opened anew. If that happens in both its replicas at once and no third can bridge the gap, its clients are disconnected and resume from the archive, with nothing lost. Test: `GraceForRoleTest.aRoleThatIsASecondLateLosesNothing`.

@@ -6,7 +6,7 @@ Found by: a lead from the outside tests of the web API and the history.
 
 ## How it showed
 
-In a test of the server's copy of a book, deleveraging at 90 made that the last price. Candles, `recent-trade` and stops all leave it out. It was not run on real processes.
+In a test of the server's copy of a book, deleveraging at 90 made that the last price. Candles, `recent-trade` and stops all leave it out. An outside test then showed it on real processes, as [VW6](VW6-a-tickers-low-rose.md).
 
 ## Cause
 

@@ -21,7 +21,7 @@ Listings can be 10 s old only while no port for queries or market data answers, 
 
 ## Test
 
-`noAnswerLacksWhatIsOverTwoSecondsOld` in `testing/ccxt/outages.test.js`.
+`noAnswerLacksWhatIsOverTwoSecondsOld` in `testing/ccxt/outages.test.js`, which failed with the old limit.
 
 ## Cost
 

@@ -14,4 +14,14 @@ Both snapshotters were behind or down, and that wait has no end.
 
 ## Fix
 
-There is none yet.
+None is in the product. The client is told `try_again` each second, and loses nothing. Only the snapshotters store responses that have left memory, so a fix must store them elsewhere too, or stop making them.
+
+- We gave every gateway replica the role `snapshotter` in the simulation. The test below then passed, and so did 900 runs with faults. But a snapshotter's core waits for its disk, so a slow disk would then hold up outcomes, and in the compact layout a witness. It was not tried on real processes, and is not the default.
+- Holding the cores back until output is archived would stop all trading for the sake of one absent client.
+- A larger ring, in memory or in a file, only moves the limit.
+
+`RiskBehindTest` had been given the largest ring to keep clear of this. It has its few kilobytes again, with which 60 seeds of 60 passed.
+
+## Test
+
+`BeyondMemoryTest.andEvenWhileBothSnapshottersAreDown` is expected to fail. With one snapshotter down, the same scene passes.

@@ -1,12 +1,22 @@
 package meridian.operator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import meridian.history.sql.Database;
 import meridian.history.sql.Sql;
 import meridian.operator.cluster.Await;
@@ -20,6 +30,12 @@ import org.junit.jupiter.api.io.TempDir;
 /** The web server as docs/web-server.md deploys it: over HTTPS, with only the files and the rights in PostgreSQL that the page lists. */
 class DeployedWebTest {
     private static final Path AUTHORITY = Path.of("keys/authorities/nodes.pem");
+
+    private static final String UPGRADE =
+            "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n";
+
+    /** The server would close a silent connection after a minute anyway. */
+    private static final int CLOSING_MILLIS = 50_000;
 
     @TempDir
     private Path home;
@@ -82,6 +98,31 @@ class DeployedWebTest {
         return server;
     }
 
+    /** As Python's asyncio does, it ends TLS and keeps TCP open until the server has closed. */
+    private static String answerUntilClosed(Path venue, URI url, String path, String headers) throws Exception {
+        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null, null);
+        try (InputStream pem = Files.newInputStream(venue.resolve(AUTHORITY))) {
+            trusted.setCertificateEntry(
+                    "nodes", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+        }
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(trusted);
+        SSLContext context = SSLContext.getInstance("TLSv1.3");
+        context.init(null, trust.getTrustManagers(), null);
+        try (Socket tcp = new Socket(url.getHost(), url.getPort())) {
+            tcp.setSoTimeout(CLOSING_MILLIS);
+            Socket tls = context.getSocketFactory().createSocket(tcp, url.getHost(), url.getPort(), false);
+            tls.getOutputStream()
+                    .write(("GET " + path + " HTTP/1.1\r\nHost: web\r\n" + headers + "\r\n")
+                            .getBytes(StandardCharsets.UTF_8));
+            String begun =
+                    new String(tls.getInputStream().readNBytes(headers.isEmpty() ? 0 : 1), StandardCharsets.UTF_8);
+            tls.shutdownOutput();
+            return begun + new String(tls.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
     private void trade(Path venue, List<String> webCommand) throws Exception {
         Path address = home.resolve("address");
         Process server = new ProcessBuilder(Stream.concat(webCommand.stream(), Stream.of("--address-file=" + address))
@@ -96,6 +137,12 @@ class DeployedWebTest {
                     Duration.ofMinutes(1),
                     () -> Await.unless(address.toFile().length() > 0, "it has no address"));
             Ccxt ccxt = new Ccxt(venue, Files.readString(address), webCommand);
+            URI url = URI.create(Files.readString(address));
+            assertThat(answerUntilClosed(venue, url, "/v5/market/time", "")).startsWith("HTTP/1.1 ");
+            assertThat(answerUntilClosed(venue, url, "/v5/market/kline?category=spot&symbol=BTC-USD&interval=1", ""))
+                    .startsWith("HTTP/1.1 ");
+            assertThat(answerUntilClosed(venue, url, "/v5/public/spot", UPGRADE))
+                    .startsWith("HTTP/1.1 101");
             ccxt.run("private.test.js");
             ccxt.run("public.test.js");
         } finally {

@@ -43,6 +43,12 @@ class WebAnswersTest {
     }
 
     @Test
+    @ExpectedToFail("VW5: a perpetual's fill does not report what an auction has settled")
+    void anAuctionsOrderHasOneValue() throws Exception {
+        ccxt.run("auction-value.test.js");
+    }
+
+    @Test
     void commandsOnTheSameVenueNameAMistakenAccountOrAmount() {
         assertThat(Shell.on(venue, "fills 99999").output()).contains("nothing of account 99999");
         assertThat(Shell.on(venue, "statement 99999").output()).contains("nothing of account 99999");

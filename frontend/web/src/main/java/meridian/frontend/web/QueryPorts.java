@@ -20,6 +20,9 @@ final class QueryPorts implements Runnable {
 
     @Override
     public void run() {
+        if (login.queries().isEmpty()) {
+            return;
+        }
         try (ClientNetwork network = login.networks().get();
                 QueryClient venue =
                         new QueryClient(network, Clock.SYSTEM, login.queries(), login.sessionId(), login.password())) {
@@ -37,6 +40,6 @@ final class QueryPorts implements Runnable {
 
     /** As they are while no risk replica runs. */
     boolean areSilent() {
-        return System.nanoTime() - answeredNanos > SILENCE_NANOS;
+        return login.queries().isEmpty() || System.nanoTime() - answeredNanos > SILENCE_NANOS;
     }
 }

@@ -1,5 +1,8 @@
 package meridian.frontend.web;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.vertx.core.Future;
 import io.vertx.core.VerticleBase;
 import io.vertx.core.buffer.Buffer;
@@ -13,6 +16,7 @@ import io.vertx.core.http.ServerWebSocket;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.json.JsonObject;
 import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -88,6 +92,23 @@ final class WebServer extends VerticleBase {
         }
         connections.put(connection, caller);
         connection.closeHandler(closed -> onClosed(connection));
+        if (connection.isSsl()) {
+            closeWithTls(connection);
+        }
+    }
+
+    /** A client may end TLS, and keep TCP open until the server has done the same. A request that is under way is answered first. */
+    private static void closeWithTls(HttpConnection connection) {
+        ChannelHandlerContext channel = ((ConnectionBase) connection).channelHandlerContext();
+        channel.pipeline().addBefore(channel.name(), null, new ChannelInboundHandlerAdapter() {
+            @Override
+            public void userEventTriggered(ChannelHandlerContext watch, Object event) {
+                watch.fireUserEventTriggered(event);
+                if (event instanceof SslCloseCompletionEvent ending && ending.isSuccess()) {
+                    watch.executor().execute(connection::shutdown);
+                }
+            }
+        });
     }
 
     private void onClosed(HttpConnection connection) {
