@@ -146,6 +146,24 @@ async function cancelAllReachesABookThatHasJustBeenListed() {
   }
 }
 
+async function evenUnderASymbolThatItKnowsAsDelisted() {
+  const trader = await ready(await createKey(12, 'trade'), url);
+  const names = { category: 'spot', symbol: 'ANEW' };
+  const list = () => meridian('list-instrument ANEW --base ANEW --price 10 --tick 0.01 --lot 1');
+  const isShownAs = (status) => eventually(async () => assert.equal((await trader.publicGetV5MarketInstrumentsInfo(names)).result.list[0].status, status));
+  await meridian('list-asset ANEW 6');
+  await list();
+  for (let round = 0; round < 4; round++) {
+    await meridian('delist ANEW');
+    await isShownAs('Closed');
+    await list();
+    await meridian('order buy 1 ANEW 10 --session 12');
+    await patiently(() => trader.privatePostV5OrderCancelAll(names));
+    await isShownAs('Trading');
+    assert.deepEqual((await patiently(() => trader.privateGetV5OrderRealtime(names))).result.list, []);
+  }
+}
+
 /** These orders have neither a tag nor a signature, so only the servers' bookkeeping keeps each from being made twice. */
 async function serversThatTakeTurnsGiveEachOrderItsOwnOutcome() {
   const trader = await newTrader(107);
@@ -183,5 +201,6 @@ await play(
   cancelAllSaysWhatAHaltedBookKeeps,
   cancelAllOverTheRateDoesNotTakeAHaltedBookForEmpty,
   cancelAllReachesABookThatHasJustBeenListed,
+  evenUnderASymbolThatItKnowsAsDelisted,
   serversThatTakeTurnsGiveEachOrderItsOwnOutcome,
 );

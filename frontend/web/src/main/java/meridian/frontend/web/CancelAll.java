@@ -108,7 +108,8 @@ final class CancelAll {
     /** A book can have orders before this server has its listing. That is not waited for once the venue has long stopped answering queries. */
     private CompletableFuture<Void> onNewBooks() {
         Markets markets = trading.markets();
-        if (instruction.fields().has("symbol") || answer.isDone() || !markets.isCurrent()) {
+        boolean hasReachedItsBook = instruction.fields().has("symbol") && !bookIds.isEmpty();
+        if (hasReachedItsBook || answer.isDone() || !markets.isCurrent()) {
             return CompletableFuture.completedFuture(null);
         }
         return markets.catchUpWith(claimSequence)
