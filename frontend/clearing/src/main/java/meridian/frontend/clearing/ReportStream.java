@@ -39,11 +39,14 @@ final class ReportStream {
     private final Queue<SessionMessage> waiting = new ArrayDeque<>();
     private final Repeats repeats = new Repeats();
 
+    /** Null until the Logon has been submitted. */
+    private Cursor search;
     /** Null until the Logon has been sequenced. */
     private LogonAnswer answer;
 
     // These are null until it is answered.
     private Resumption resumption;
+    private LossNotice notice;
     private Era era;
     private Cursor cursor;
     private Cursor originals;
@@ -98,9 +101,9 @@ final class ReportStream {
         return highestSent > 0;
     }
 
-    /** Once it has started: the number of the stream that answered the Logon. */
-    long logonNumber() {
-        return answer.number();
+    /** Once it has started. */
+    LogonAnswer answer() {
+        return answer;
     }
 
     /** Likewise. It is 0 while anything is still to be sent, or sent again. */
@@ -145,6 +148,7 @@ final class ReportStream {
 
     void onHeartbeat(String testRequestId) {
         reset.onHeartbeat(testRequestId);
+        notice.onHeartbeat(testRequestId);
         connection.serveSoon();
     }
 
@@ -179,21 +183,30 @@ final class ReportStream {
     void onLive(long number, DirectBuffer message, int offset) {
         if (answer == null && isOurs(message, offset)) {
             answer = LogonAnswer.read(number, message, offset);
+            search.stop();
         } else if (resumption != null && !ClearingStream.isReport(message, offset)) {
             resumption.onReserved(ClearingStream.token(message, offset));
+            notice.onReserved(ClearingStream.token(message, offset));
         }
         connection.serveSoon();
     }
 
     int poll(long nowNanos) {
+        searchForAnswer(nowNanos);
         if (answer != null && !started() && connection.isServed()) {
-            answerLogon();
+            answerLogon(nowNanos);
         }
         if (started()) {
             resumption.poll(nowNanos);
             leaveIfReplaced();
         }
         if (!connection.isServed() || (started() && !resumption.isSettled())) {
+            return 0;
+        }
+        if (started() && notice.holdsBack(cursor.next())) {
+            if (notice.isOverdue(nowNanos)) {
+                connection.refuse(answer.refusalForLoss());
+            }
             return 0;
         }
         int work = reserveNumber(nowNanos) + (started() ? sendSome(nowNanos) : 0);
@@ -204,12 +217,33 @@ final class ReportStream {
     }
 
     void close() {
+        if (search != null) {
+            search.stop();
+        }
         if (cursor != null) {
             cursor.stop();
             originals.stop();
             expired.stop();
         }
         engine.connections.remove(this);
+    }
+
+    /** Live output has a hole if the Logon was answered while no link to a replica had shown the password. */
+    private void searchForAnswer(long nowNanos) {
+        while (answer == null
+                && search != null
+                && connection.isServed()
+                && search.next() <= engine.stream().lastNumber()) {
+            long number = search.next();
+            MessageRun run = search.fetch(nowNanos);
+            if (run == null) {
+                connection.serveSoon();
+                return;
+            }
+            engine.onAnswer(LogonAnswer.read(number, run.bytes(), run.offset(number)));
+            search.seek(number + 1);
+            onLive(number, run.bytes(), run.offset(number));
+        }
     }
 
     private int reserveNumber(long nowNanos) {
@@ -222,6 +256,8 @@ final class ReportStream {
         }
         reservedAtNanos = nowNanos;
         if (answer == null) {
+            search =
+                    new Cursor(connection, engine.stream(), connection.verdict().lastResponse() + 1);
             clearing.logOn(engine, token, logon, connection.verdict());
         } else {
             clearing.reserve(
@@ -236,11 +272,11 @@ final class ReportStream {
         }
     }
 
-    private void answerLogon() {
+    private void answerLogon(long nowNanos) {
         if (!answer.accepted()) {
             answer.refuse(logon, connection);
             if (answer.bar() == LogonBar.HistoryLost) {
-                clearing.onToldOfLoss(engine);
+                clearing.onToldOfLoss(engine, logon);
             }
             return;
         }
@@ -250,6 +286,7 @@ final class ReportStream {
         loggedOnInEarlierEra = logon.eraOf(number, answer).isMissedBy(expected, number);
         era = loggedOnInEarlierEra ? Era.of(number).previous() : logon.eraOf(number, answer);
         resumption = new Resumption(connection, clearing, engine, logon, answer);
+        notice = new LossNotice(logon, answer, resumption, () -> clearing.onHeardOfLoss(engine, number), nowNanos);
         long claimed = loggedOnInEarlierEra ? Math.min(expected, Era.LAST_MSG_SEQ_NUM + 1) : logon.nextExpected();
         if (claimed != 0 && !resumption.onExpects(era, claimed)) {
             return;
@@ -276,7 +313,11 @@ final class ReportStream {
     private int sendSome(long nowNanos) {
         int sent = 0;
         int most = MESSAGES_PER_TURN * clearing.turnsOfThisCycle();
-        while (sent < most && connection.isServed() && connection.makeRoom() && mayGoOnInEra()) {
+        while (sent < most
+                && connection.isServed()
+                && !notice.holdsBack(cursor.next())
+                && connection.makeRoom()
+                && mayGoOnInEra()) {
             MessageRun run = cursor.fetch(nowNanos);
             if (run == null || !send(cursor.next(), run.bytes(), run.offset(cursor.next()), nowNanos)) {
                 break;
@@ -304,7 +345,7 @@ final class ReportStream {
         if (finding == ExpiredNumbers.Finding.NO_REPORT) {
             long last = Math.min(cursor.oldestRetained() - 1, resendThrough);
             writer.sendGapFill(first - era.base(), last + 1 - era.base(), true);
-            onSent(last);
+            onSent(last, nowNanos);
         }
         return finding != ExpiredNumbers.Finding.MAYBE_A_REPORT;
     }
@@ -339,7 +380,7 @@ final class ReportStream {
     private boolean send(long number, DirectBuffer message, int offset, long nowNanos) {
         boolean sent = true;
         if (ClearingStream.isReport(message, offset)) {
-            sent = sendReport(number, false, message, offset);
+            sent = notice.admit(message, offset) && sendReport(number, false, message, offset);
         } else if (isOurs(message, offset)) {
             sendSessionMessage(number - era.base());
         } else if (ClearingStream.token(message, offset) < 0 && !logon.lifelong()) {
@@ -352,7 +393,7 @@ final class ReportStream {
             }
         }
         if (sent) {
-            onSent(number);
+            onSent(number, nowNanos);
         }
         return sent;
     }
@@ -380,7 +421,12 @@ final class ReportStream {
     }
 
     private void sendGapFill(long number) {
-        writer.sendGapFill(number - era.base(), number - era.base() + 1, number <= highestSent);
+        SessionMessage instead = notice.take(number);
+        if (instead != null) {
+            writer.send(instead, number - era.base());
+        } else {
+            writer.sendGapFill(number - era.base(), number - era.base() + 1, number <= highestSent);
+        }
     }
 
     private boolean isOurs(DirectBuffer message, int offset) {
@@ -389,7 +435,8 @@ final class ReportStream {
                 && ClearingStream.token(message, offset) == token;
     }
 
-    private void onSent(long last) {
+    private void onSent(long last, long nowNanos) {
+        notice.onSent(last, nowNanos);
         highestSent = Math.max(highestSent, last);
         if (last == resendThrough) {
             resendThrough = 0;

@@ -47,6 +47,7 @@ import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.SetAccountTierEncoder;
 import meridian.protocol.sbe.SetFeeTierEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
+import meridian.protocol.sbe.SetLimitsEncoder;
 import meridian.protocol.sbe.SetProtectionEncoder;
 import meridian.protocol.sbe.SetRolesEncoder;
 import meridian.protocol.sbe.StartAuctionEncoder;
@@ -157,16 +158,27 @@ public final class KnownVersions {
             // Logons that come too late.
             .withFields(ClearingLogonEncoder.TEMPLATE_ID, ClearingLogonEncoder.firstUnseenEncodingOffset())
             .withFields(ClearingLogonAnsweredEncoder.TEMPLATE_ID, ClearingLogonAnsweredEncoder.barEncodingOffset())
+            .withState("fixOrigin.logonSentMillis")
+            .withState("fixOrigin.logonLagMillis")
+            .withState("fixOrigin.overtakenLagMillis")
             // Telling an engine that resets of lost history.
             .withFields(ClearingResumeEncoder.TEMPLATE_ID, ClearingResumeEncoder.toldOfLossEncodingOffset())
             .withState("fixOrigin.firstLostReport")
+            .withState("fixOrigin.toldOfLoss")
+            .withState("recoveryNotice")
+            // Replacing a stop that has been released.
+            .withState("releasedStop")
             // Commands that overlap.
             .withFields(
                     SetInstrumentStatusEncoder.TEMPLATE_ID, SetInstrumentStatusEncoder.expectedStatusEncodingOffset())
             .withFields(AmendAccountEncoder.TEMPLATE_ID, AmendAccountEncoder.unchangedEncodingOffset())
             .withFields(AmendSessionEncoder.TEMPLATE_ID, AmendSessionEncoder.unchangedEncodingOffset())
+            .withFields(SetLimitsEncoder.TEMPLATE_ID, SetLimitsEncoder.keepsLowerQuantityEncodingOffset())
             // An outage that venue time has missed.
             .withFields(TimelineStartedEncoder.TEMPLATE_ID, TimelineStartedEncoder.unmeasuredEncodingOffset())
+            .withState("timeline.missedNanos")
+            .withState("timeline.measured")
+            .withState("timeline.stillBehind")
             // A parent's block.
             .withState("subAccount.blockedWithParent");
 

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What somebody without a password, or with a single one, can take from the others. Callers have addresses of their own here. */
 class StrangersTest {
@@ -285,6 +286,32 @@ class StrangersTest {
 
         assertThat(operator.isAccepted()).isTrue();
         assertThat(answered).as("each socket waits out a second").isLessThanOrEqualTo(50 * 5);
+    }
+
+    @Test
+    void norATraderFromAPortWhereItHasLoggedInFromThere() {
+        new Caller(HOME).logIn(10, PASSWORD);
+        venue.run(20);
+
+        assertThat(logInBesideAGuesser().isAccepted()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "F12: a port that has never seen the trader cannot tell it from the guesser",
+            withExceptions = AssertionError.class)
+    void norFromAnyOther() {
+        assertThat(logInBesideAGuesser().isAccepted()).isTrue();
+    }
+
+    private Caller logInBesideAGuesser() {
+        Caller owner = null;
+        for (int guess = 0; guess < 800; guess++) {
+            new Caller(HOME).logIn(10, "guess" + guess);
+            owner = guess == 250 ? new Caller(HOME).logIn(10, PASSWORD) : owner;
+            venue.run(10);
+        }
+        return owner;
     }
 
     @Test
