@@ -1,20 +1,12 @@
 // A read is complete, reflects all that its key has been shown, and agrees with every other view.
 import assert from 'node:assert/strict';
-import { listSpot, newSpot, newTrader, place, play } from './scenes.js';
+import { letVenueTimePass, listSpot, newSpot, newTrader, place, play } from './scenes.js';
 import { eventually, meridian, patiently } from './venue.js';
 
 const [SPOT, PERPETUAL] = ['BTC/USD', 'BTC/USD:USD'];
 const ids = (list) => list.map(({ id }) => id).sort();
 const rows = async (client, list, params) => (await patiently(() => client[`privateGetV5${list}`]({ category: 'spot', ...params }))).result.list;
 const other = await newTrader(200);
-
-/** @param {object} client @param {number} millis @returns {Promise<number>} the venue's time before that */
-async function letVenueTimePass(client, millis) {
-  const now = async () => Number((await patiently(() => client.fetchPosition(PERPETUAL))).info.updatedTime);
-  const before = await now();
-  await eventually(async () => assert.ok((await now()) > before + millis));
-  return before;
-}
 
 async function aFillThatAReadHasShownIsInTheHistory() {
   const trader = await newTrader(201);

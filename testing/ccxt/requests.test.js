@@ -1,7 +1,7 @@
 // A request is carried out as it was given, or refused, and its answer is its own.
 import assert from 'node:assert/strict';
 import ccxt from 'ccxt';
-import { admittedSocket, newSpot, newTrader, place, play } from './scenes.js';
+import { admittedSocket, letVenueTimePass, newSpot, newTrader, place, play } from './scenes.js';
 import { createKey, eventually, meridian, patiently, ready, startWebServer, url } from './venue.js';
 
 const [SPOT, PERPETUAL] = ['BTC/USD', 'BTC/USD:USD'];
@@ -155,6 +155,7 @@ async function evenUnderASymbolThatItKnowsAsDelisted() {
   await list();
   for (let round = 0; round < 4; round++) {
     await meridian('delist ANEW');
+    await letVenueTimePass(trader, 2_500); // A tick frees the symbol.
     await isShownAs('Closed');
     await list();
     await meridian('order buy 1 ANEW 10 --session 12');

@@ -82,3 +82,11 @@ export async function admittedSocket(client, server = url) {
   await eventually(async () => assert.equal((await ask('order.cancel', { category: 'spot', symbol: 'BTC-USD', orderLinkId: 'none' })).retCode, 110001));
   return ask;
 }
+
+/** @param {object} client @param {number} millis @returns {Promise<number>} the venue's time before that */
+export async function letVenueTimePass(client, millis) {
+  const now = async () => Number((await patiently(() => client.fetchPosition('BTC/USD:USD'))).info.updatedTime);
+  const before = await now();
+  await eventually(async () => assert.ok((await now()) > before + millis));
+  return before;
+}

@@ -83,6 +83,7 @@ final class TradeConversation extends Conversation {
         }
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // The next request waits only for the outer future.
     private CompletableFuture<JsonObject> inTurn(String operation, Trading.Instruction instruction) {
         Trading trading = api.trading();
         // A long line would overflow the stack if each request called the next.
