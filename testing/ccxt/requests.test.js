@@ -1,7 +1,7 @@
 // A request is carried out as it was given, or refused, and its answer is its own.
 import assert from 'node:assert/strict';
 import ccxt from 'ccxt';
-import { admittedSocket, newSpot, newTrader, place, play } from './scenes.js';
+import { admittedSocket, letVenueTimePass, newSpot, newTrader, place, play } from './scenes.js';
 import { createKey, eventually, meridian, patiently, ready, startWebServer, url } from './venue.js';
 
 const [SPOT, PERPETUAL] = ['BTC/USD', 'BTC/USD:USD'];
@@ -146,6 +146,25 @@ async function cancelAllReachesABookThatHasJustBeenListed() {
   }
 }
 
+async function evenUnderASymbolThatItKnowsAsDelisted() {
+  const trader = await ready(await createKey(12, 'trade'), url);
+  const names = { category: 'spot', symbol: 'ANEW' };
+  const list = () => meridian('list-instrument ANEW --base ANEW --price 10 --tick 0.01 --lot 1');
+  const isShownAs = (status) => eventually(async () => assert.equal((await trader.publicGetV5MarketInstrumentsInfo(names)).result.list[0].status, status));
+  await meridian('list-asset ANEW 6');
+  await list();
+  for (let round = 0; round < 4; round++) {
+    await meridian('delist ANEW');
+    await letVenueTimePass(trader, 2_500); // A tick frees the symbol.
+    await isShownAs('Closed');
+    await list();
+    await meridian('order buy 1 ANEW 10 --session 12');
+    await patiently(() => trader.privatePostV5OrderCancelAll(names));
+    await isShownAs('Trading');
+    assert.deepEqual((await patiently(() => trader.privateGetV5OrderRealtime(names))).result.list, []);
+  }
+}
+
 /** These orders have neither a tag nor a signature, so only the servers' bookkeeping keeps each from being made twice. */
 async function serversThatTakeTurnsGiveEachOrderItsOwnOutcome() {
   const trader = await newTrader(107);
@@ -183,5 +202,6 @@ await play(
   cancelAllReachesAHaltedBook,
   cancelAllOverTheRateDoesNotTakeAHaltedBookForEmpty,
   cancelAllReachesABookThatHasJustBeenListed,
+  evenUnderASymbolThatItKnowsAsDelisted,
   serversThatTakeTurnsGiveEachOrderItsOwnOutcome,
 );
