@@ -407,6 +407,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [750](750-expiry-while-an-auction-closes.md) An order that expires while its auction closes
 - [765](765-what-shows-that-records-are-gone.md) What shows that records are gone
 - [770](770-two-tables-of-faults.md) Two tables of faults for the operator's tools
+- [760](760-bridging-a-gap.md) Bridging a front end's gap
+- [775](775-what-the-venue-owes.md) What the venue owes, and whether credit would bound it
 
 ## Bugs
 
@@ -417,6 +419,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
+- [LT1](bugs/LT1-slow-links-starve-an-overloaded-venue.md) Slow links to the replicas leave an overloaded venue half idle
 - [O36](bugs/O36-a-full-link-that-drops-packets.md) A full link to the clients that drops packets makes outcomes late
 - [P11](bugs/P11-no-leader-just-after-an-admission.md) When the leader died just as a newcomer was admitted, the other three once elected nobody until it came back
 - [P16](bugs/P16-the-last-machine-sends-its-clients-away.md) The last front end closes its connections when both other machines are dead
@@ -424,21 +427,19 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
 - [P22](bugs/P22-late-at-the-start-of-a-flood.md) A session that kept its window waited over 2 s at the start of a flood
 - [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
+- [VW5](bugs/VW5-an-auctions-order-has-two-values.md) An order that traded in a perpetual's auction has two values
 - [X8](bugs/X8-a-finished-orders-web-id-can-change.md) On a nearly full venue, a restart can change a finished order's web ID
 - [X11](bugs/X11-a-client-without-a-timeline-is-told-of-a-loss.md) A client that names no timeline is told of a loss that it has not had
 - [X14](bugs/X14-wrong-reports-in-a-starved-move.md) A check reported wrong reports during a move on full processors
 - [X15](bugs/X15-violations-of-an-unknown-kind.md) One starved run had violations of an unknown kind
 - [X17](bugs/X17-like-orders-in-one-millisecond.md) Two like orders that are signed in one millisecond count as one
-- [X20](bugs/X20-a-damaged-archive-disconnects-readers.md) A damaged archive beside a fenced snapshotter disconnects readers
 - [X25](bugs/X25-resuming-waits-for-the-archive.md) A session that resumes from far back can wait for the archive
 - [X29](bugs/X29-nodes-that-never-became-ready.md) In a few starved runs, a node never became ready
-- [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
 - [X34](bugs/X34-backups-hold-quick-hashes.md) Backups and nodes' directories hold quick hashes of traders' passwords
 - [X36](bugs/X36-liquidation-waits-for-bids.md) Liquidation waits for bids
 - [X37](bugs/X37-a-lost-zone-in-an-overload.md) Losing a zone in an overload makes orders late
 - [X38](bugs/X38-the-backlog-after-an-outage-is-late.md) The backlog after an outage is late
 - [X39](bugs/X39-feeds-fall-behind-in-a-crash.md) Market data and drop copy fall behind in a crash
-- [X40](bugs/X40-closing-orders-are-shed.md) Closing orders are shed beyond capacity
 - [X41](bugs/X41-a-starved-roll-is-late.md) A roll on starved processors is late
 - [X42](bugs/X42-two-silent-addresses-delay-a-stock-engine.md) Two silent addresses make a stock engine's drop copy late
 - [X44](bugs/X44-tests-that-failed-once.md) Some tests have failed once on a starved machine
@@ -478,9 +479,11 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X7](bugs/X7-a-forced-undo-reuses-numbers.md) A forced undo of a migration gives up records and reuses their numbers
 - [X21](bugs/X21-stalls-of-25-seconds.md) The venue twice stalled for about 25 s on a starved machine
 - [X24](bugs/X24-a-poisoned-record-needs-witnesses-that-threw.md) A poisoned record cannot be rejected if most witnesses died before they threw
+- [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
 - [X32](bugs/X32-an-auth-can-be-replayed.md) A WebSocket's `auth` can be replayed
 - [X33](bugs/X33-floods-delay-logins.md) Floods of connections delay logins
 - [X35](bugs/X35-a-parents-block-left-its-sub-accounts-free.md) A parent's block left its sub-accounts free
+- [X40](bugs/X40-closing-orders-are-shed.md) Closing orders are shed beyond capacity
 - [Z9](bugs/Z9-a-halted-book-refused-cancels.md) A halted book refused single cancels
 
 ### Fixed
@@ -750,6 +753,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [RC4](bugs/RC4-override-passed-over-a-stopped-relay.md) `override` gave up an order that a stopped relay held
 - [RC5](bugs/RC5-a-long-reference-paid-twice.md) A retyped reference of 129 characters paid twice
 - [RC6](bugs/RC6-deadline-passed-before-the-deadline.md) An order gets `DeadlinePassed` before its deadline
+- [RD1](bugs/RD1-closed-https-connections-still-counted.md) The web server went on counting HTTPS connections that their client had closed
 - [S1](bugs/S1-erasing-a-copy-erased-the-original.md) `down --erase` on a copy of a cluster's directory deleted the original
 - [S2](bugs/S2-a-failed-up-erased-history.md) A first `up` that failed erased history that it had not made
 - [S3](bugs/S3-down-missed-a-running-cluster.md) Through a link, `down` missed a running cluster and erased it while it traded
@@ -855,6 +859,8 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [VW1](bugs/VW1-a-take-profit-widened-a-stop-loss.md) A take-profit let a stop-loss sell at the band's edge
 - [VW2](bugs/VW2-a-take-profit-blocked-a-close.md) A healthy trader's close was rejected beside a take-profit
 - [VW3](bugs/VW3-one-stop-loss-still-cancelled-another.md) Beside a reduce-only take-profit, one stop-loss cancelled another
+- [VW4](bugs/VW4-a-restarted-server-rejected-a-spot-stop.md) After a web server's restart, a sound stop on spot was rejected
+- [VW6](bugs/VW6-a-tickers-low-rose.md) A ticker's low of the day rose after deleveraging
 - [W1](bugs/W1-a-lost-order-id-named-another-order.md) A lost `orderId` came to name another order
 - [W2](bugs/W2-a-new-stream-got-a-fill-without-its-name.md) A new private stream got an earlier fill without its `orderLinkId`
 - [WB1](bugs/WB1-one-order-stopped-the-history.md) One order stopped the history for good
@@ -882,6 +888,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [WH5](bugs/WH5-sums-overflowed-in-sqlite.md) `statement`, `reconcile` and the web ledger failed on large turnover in SQLite
 - [WH6](bugs/WH6-the-history-waited-for-ever-on-postgresql.md) The history could wait for ever on PostgreSQL
 - [WH7](bugs/WH7-an-older-dump-stopped-the-history.md) A dump of 0.4.0 that was loaded with `--clean` stopped the history for good
+- [WH8](bugs/WH8-cancel-all-passed-over-a-relisted-book.md) `cancel-all` passed over a symbol that had just been listed again
 - [X1](bugs/X1-override-did-not-ask-a-relay-that-was-down.md) `override` did not ask a relay that was down
 - [X4](bugs/X4-damage-on-every-holder.md) Damage that passes for a torn tail on every holder loses an order
 - [X5](bugs/X5-a-raft-log-was-taken-on-trust.md) A Raft log without its own files was taken on trust
@@ -891,6 +898,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X12](bugs/X12-a-killed-relay-forgot-its-last-records.md) A killed relay forgot records that clients had heard of
 - [X18](bugs/X18-misleading-diagnostics.md) Some diagnostics mislead while disks are stalled or full
 - [X19](bugs/X19-given-up-records-held-up-a-start.md) A relay's abandoned records held up a start
+- [X20](bugs/X20-a-damaged-archive-disconnects-readers.md) A damaged archive beside a fenced snapshotter disconnects readers
 - [X23](bugs/X23-a-poisoned-login-cannot-be-rejected.md) A poisoned login cannot be rejected
 - [X26](bugs/X26-some-state-is-not-counted.md) Some state is not counted against the heap
 - [X27](bugs/X27-an-old-node-can-start-after-an-activation.md) An old sequencer, relay or front end can start after an activation
