@@ -5,6 +5,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
@@ -12,6 +15,7 @@ import meridian.operator.cluster.WaitNotices;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -38,8 +42,18 @@ public final class MoveCommand extends WitnessChanger {
                         .toList(),
                 PATIENCE,
                 () -> {});
+        whyHeapsAreTooSmall(siteName, cluster.statuses(cluster.config().replicas()))
+                .ifPresent(why -> {
+                    throw new OperatorException(why);
+                });
         awaitArchives(cluster);
-        venue().operator().close(); // A wrong password must not leave the venue half moved.
+        // A wrong password or role must not leave the venue half moved. A sequencer is no witness, so this changes
+        // nothing.
+        int noWitness = site.nodes(NodeRole.SEQUENCER).get(0).id();
+        int present = witnessIds().size();
+        sequenceOf(
+                operator -> operator.setWitness(noWitness, false, present),
+                Map.of(RejectReason.InvalidField, "somebody is changing the witnesses; give the command again"));
 
         List<String> sequencers =
                 site.nodes(NodeRole.SEQUENCER).stream().map(NodeConfig::name).toList();
@@ -54,18 +68,45 @@ public final class MoveCommand extends WitnessChanger {
         return 0;
     }
 
+    /** The smallest heap at the venue's site limits its state to two fifths of that, and a standby's limits nothing. */
+    static Optional<String> whyHeapsAreTooSmall(String siteName, List<NodeStatus> replicas) {
+        long smallestNow = replicas.stream()
+                .filter(status -> status.ready() && status.number("standby") == 0)
+                .mapToLong(status -> status.number("heap_max_bytes"))
+                .min()
+                .orElse(0);
+        return replicas.stream()
+                .filter(status ->
+                        status.node().site().equals(siteName) && status.number("heap_max_bytes") < smallestNow)
+                .filter(status -> 5 * status.number("footprint_bytes") > 2 * status.number("heap_max_bytes"))
+                .map(status -> "the heap of " + status.name()
+                        + " is too small for the venue's state, so orders would get VenueFull")
+                .findFirst();
+    }
+
     /** A snapshotter is ready while it has yet to fill a gap, and the venue's responses would be missing meanwhile. */
     private void awaitArchives(Cluster cluster) {
-        Await.until("the archives of " + siteName, ARCHIVES_PATIENCE, new WaitNotices(err()), () -> {
-            List<NodeStatus> snapshotters = cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER));
-            return snapshotters.stream()
-                    .filter(status -> status.node().site().equals(siteName))
-                    .filter(status -> !status.ready()
-                            || status.number("archive_replayable_gaps") > 0
-                            || snapshotters.stream().anyMatch(other -> couldCopy(status, other)))
-                    .findFirst()
-                    .map(status -> status.name() + " still lacks responses that the venue keeps");
-        });
+        Await.until(
+                "the archives of " + siteName,
+                ARCHIVES_PATIENCE,
+                new WaitNotices(err()),
+                () -> whyArchivesLack(
+                        siteName, cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER))));
+    }
+
+    /** While a snapshotter is silent, every gap counts as replayable in case it holds an older snapshot. Then only the archives can tell. */
+    static Optional<String> whyArchivesLack(String siteName, List<NodeStatus> snapshotters) {
+        boolean allAnswer = snapshotters.stream().allMatch(NodeStatus::answered);
+        boolean venueHasAnArchive = snapshotters.stream()
+                .anyMatch(status -> status.ready() && !status.node().site().equals(siteName));
+        return snapshotters.stream()
+                .filter(status -> status.node().site().equals(siteName))
+                .filter(status -> !status.ready()
+                        || ((allAnswer || !venueHasAnArchive) && status.number("archive_replayable_gaps") > 0)
+                        || snapshotters.stream().anyMatch(other -> couldCopy(status, other)))
+                .findFirst()
+                .map(status -> status.name() + " still lacks responses that the venue keeps"
+                        + NodeStatus.troubles(snapshotters));
     }
 
     private static boolean couldCopy(NodeStatus snapshotter, NodeStatus from) {
@@ -98,14 +139,21 @@ public final class MoveCommand extends WitnessChanger {
     private List<Change> stepsTo(ClusterConfig site, List<Integer> witnesses) {
         Deque<NodeConfig> joining = new ArrayDeque<>(site.firstWitnesses());
         joining.removeIf(node -> witnesses.contains(node.id()));
-        Deque<NodeConfig> leaving = new ArrayDeque<>(venue().cluster().config().nodes(NodeRole.MATCHING));
-        leaving.removeIf(node -> !witnesses.contains(node.id()) || node.site().equals(siteName));
+        Deque<Change> leaving = new ArrayDeque<>();
+        for (int id : witnesses) {
+            Optional<NodeConfig> listed = venue().cluster().config().node(id);
+            if (listed.isEmpty()) {
+                leaving.addFirst(new Change(id, "node " + id, false));
+            } else if (site.node(id).isEmpty()) {
+                leaving.add(new Change(listed.get(), false));
+            }
+        }
         List<Change> steps = new ArrayList<>();
         int count = witnesses.size();
         while (!joining.isEmpty() || !leaving.isEmpty()) {
             boolean joins = !joining.isEmpty()
                     && (leaving.isEmpty() || count <= site.firstWitnesses().size());
-            steps.add(new Change(joins ? joining.remove() : leaving.remove(), joins));
+            steps.add(joins ? new Change(joining.remove(), true) : leaving.remove());
             count += joins ? 1 : -1;
         }
         return steps;
