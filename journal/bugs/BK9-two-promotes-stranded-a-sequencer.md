@@ -18,7 +18,7 @@ A command now goes to one sequencer first, and plans again if that has another p
 So a sequencer no longer counts its own promotion until that has begun. It is then superseded like one of the old site: it halts, and joins empty at its next start.
 A standby also takes a checkpoint only from a member whose log is in the leader's term. It once seemed to have taken the stranded one's, and so counted a promotion too many.
 
-Its test then failed once in a full build. A sequencer that had been greeted by both promotions went on doubting after it had taken the winner's. By reading, the dead loser's greeting still counted, and now it does not. No test forces that race.
+Its test then failed once in a full build. A sequencer that had been greeted by both promotions went on doubting after it had taken the winner's. The dead loser's greeting still counted, which [SE1](SE1-a-lost-promotions-greeting-still-counted.md) mends.
 
 ## Test
 

@@ -43,6 +43,7 @@ So the remedies remain five sequencers, an empty replacement for the dead one, o
 ## Test
 
 `NoSpareTest.aMachineRebootsWhileAnotherIsDead` is expected to fail.
+On real processes, with five sequencers, five witnesses and 5,000 orders a second, one follower was killed, and another was killed and started without its page in `/dev/shm`. In three tries it became ready while the first was dead, and a second trader's longest wait was 0.16 s.
 
 ## Cost
 

@@ -22,11 +22,15 @@ None has been written, and it is not shown that none is possible. Two were thoug
 A follower that takes a checkpoint used to free its old log before it answered again, which took so long that the leader stepped down. It now keeps those files as spares. After 20 s away at 300,000 a second,
 [the rig's](../../experiments/sequence-path) `behind` had waits of 2.4, 2.8 and 2.4 s with one election, in turns with 3.3 and 3.2 s and two elections before. What is left is the fetch of the stream, at about three quarters of `history_mb_per_s`.
 
+A third was tried: a member that takes a checkpoint fetches only its last block, and the older stream later, as a wiped one does. That removes the long fetch, but it has to drop the stream that it has, just when one other copy is left.
+`RejoinTest.damagedFilesAreReplacedFromPeers` failed for the missing history. The test below failed as before, since a follower that the log still reaches takes no checkpoint.
+
 Until it has caught up it is not ready, so `ready-to-stop` keeps a planned stop out of that time, and five sequencers have another spare.
 
 ## Test
 
 `NoSpareTest.theLeaderDiesJustAsAFollowerComesBack` is expected to fail.
+On real processes, with five sequencers, five witnesses and 5,000 orders a second, the leader was killed as a follower woke 75,000 records behind. A second trader's longest waits in three tries were 0.61, 0.50 and 0.11 s, on busy processors.
 
 ## Cost
 

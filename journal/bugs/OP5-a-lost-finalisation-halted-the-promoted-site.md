@@ -22,7 +22,7 @@ A program that sends `FinaliseVersion` itself skips the first step. And a venue 
 
 ## Test
 
-`TwoSiteFinalisationTest`.
+`TwoSiteFinalisationTest`. The first reproduction now ends at the finalisation, which is refused while the sites are cut off from each other.
 
 ## Cost
 

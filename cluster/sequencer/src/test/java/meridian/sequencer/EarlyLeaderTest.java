@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import meridian.platform.disk.OriginalMark;
 import meridian.platform.node.LiveNode;
 import meridian.sequencer.numbering.TimelineStart;
 import meridian.sequencer.standby.Promotion;
@@ -78,6 +79,32 @@ class EarlyLeaderTest {
             goOnOnceItHasDecided(cluster, leader, "leads in term");
 
             assertThat(cluster.gauge(leader, "term")).isGreaterThan(100_000);
+        }
+    }
+
+    @Test
+    void aLoneOneDoesNotVouchForItself() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 1)) {
+            String lone = cluster.leader();
+            Path copy = cluster.copyDisk(lone);
+            cluster.crash(lone);
+            cluster.restoreDisk(lone, copy);
+            OriginalMark.markAsCopy(cluster.directory(lone));
+            cluster.startRelay("relay-1").close();
+            cluster.start(lone);
+            cluster.await(
+                    "a verdict",
+                    () -> !cluster.leaders().isEmpty()
+                            || cluster.whyNotReady(lone).contains("every relay to answer"));
+            Cluster.pause(RejoinTest.LONG_ENOUGH_TO_ELECT_MILLIS);
+            assertThat(cluster.leaders()).isEmpty();
+
+            try (LiveNode relay = cluster.startRelay("relay-1")) {
+                cluster.trade(100);
+                assertThat(relay.haltReason()).isNotDone();
+            }
+
+            assertThat(cluster.gauge(lone, "term")).isGreaterThan(100_000);
         }
     }
 

@@ -66,7 +66,7 @@ final class UnusedRelay implements AutoCloseable {
 
     private static boolean waitsForIt(LiveNode member) {
         return String.join("; ", member.admin().reasonsNotReady())
-                .matches(".*(every relay to answer|abandoned timeline.*no answer from).*");
+                .matches(".*(every relay to answer|(abandoned timeline|may be an old one).*no answer from).*");
     }
 
     private void stop() {

@@ -78,6 +78,7 @@ public final class Leadership implements ReplicatedLog {
         long term = ratis == null || handingOver.get() ? NOT_LEADING : ratis.readyLeaderTerm();
         return term != NOT_LEADING
                         && guard.isTrusted()
+                        && term >= guard.floorTerm()
                         && venueClock.isSet()
                         && continuity.hasDecided(term)
                         && !peers.forks().mayOutnumberIt()

@@ -125,6 +125,10 @@ final class Election implements AutoCloseable {
         if (!isCandidate() || !members.voters().contains(self) || threads.isShutdown()) {
             return null;
         }
+        // Others are stopped when they ask for a vote, which a lone voter never does.
+        if (members.everybody().size() == 1 && !((Hooks) division.getStateMachine()).mayStand()) {
+            return null;
+        }
         RatisInternals.beginRound(division, binding);
         Ballot ballot = canvass(new Round(binding, division.getInfo().getCurrentTerm(), last.get(), members));
         try {

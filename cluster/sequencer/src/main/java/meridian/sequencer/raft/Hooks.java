@@ -2,6 +2,7 @@ package meridian.sequencer.raft;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import meridian.sequencer.rejoin.Position;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -18,6 +19,7 @@ final class Hooks extends BaseStateMachine {
     private final Runnable onProgress;
     private final Runnable onCommit;
     private final Consumer<Throwable> onLogFailure;
+    private volatile BooleanSupplier mayStand = () -> true;
     private volatile LogKeeper keeper = LogKeeper.NONE;
     private volatile SnapshotInfo snapshot;
 
@@ -39,6 +41,15 @@ final class Hooks extends BaseStateMachine {
     Hooks keptBy(LogKeeper logKeeper) {
         keeper = logKeeper;
         return this;
+    }
+
+    Hooks standingOnlyIf(BooleanSupplier condition) {
+        mayStand = condition;
+        return this;
+    }
+
+    boolean mayStand() {
+        return mayStand.getAsBoolean();
     }
 
     LogKeeper keeper() {

@@ -97,7 +97,9 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
                 node,
                 files,
                 new Transport(node, peers, guard, disk, replication),
-                position -> new Hooks(position, peers::wakeUp, this::onCommitted, this::onLogFailure).keptBy(upkeep));
+                position -> new Hooks(position, peers::wakeUp, this::onCommitted, this::onLogFailure)
+                        .keptBy(upkeep)
+                        .standingOnlyIf(() -> guard.isTrusted() || guard.isFounder()));
         inbox = new Inbox(node, this, peers, guard);
         settledLives = new SettledLives(node, peers.roll(), lane, guard.memory()::breakSeal);
         sealer = new Sealer(node, guard);
