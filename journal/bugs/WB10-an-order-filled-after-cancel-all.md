@@ -15,7 +15,7 @@ Without a symbol it also waits for listings that are as new as the request. `lis
 
 ## Test
 
-`nothingTradesAfterCancelAll`, `cancelAllSaysWhatAHaltedBookKeeps` and `cancelAllReachesABookThatHasJustBeenListed` in `testing/ccxt/requests.test.js`, which `WebAnswersTest` runs.
+`nothingTradesAfterCancelAll`, `cancelAllReachesAHaltedBook` and `cancelAllReachesABookThatHasJustBeenListed` in `testing/ccxt/requests.test.js`, which `WebAnswersTest` runs.
 
 ## Cost
 

@@ -158,6 +158,9 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(Feature.STOPS, 1, unspoiled(8, backlogs::burstOfTriggers));
         weigh(Feature.AUCTIONS, 4, operators::startAuction);
         weigh(Feature.AUCTIONS, 1, unspoiled(2, backlogs::largeAuction));
+        if (world.newestVersion() >= 5) {
+            weigh(Feature.AUCTIONS, 1, unspoiled(2, backlogs::reduceACrossedPostOnlyOrder));
+        }
         weigh(Feature.FIX, 1_200, new FixEngines(dice, world, tape, new ClearingFirms(dice, world, tape), orders)::act);
         Staff staff = new Staff(dice, world, tape, operators);
         weigh(Feature.ROLES, 8, () -> staff.delegate(() -> dice.pick(actions).run()));
@@ -167,11 +170,10 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(Feature.SUB_ACCOUNTS, 8, families::open);
         weigh(Feature.SUB_ACCOUNTS, 150, families::moveFunds);
         if (world.newestVersion() >= 5) {
-            weigh(Feature.SUB_ACCOUNTS, 20, () -> {
-                nodes.announceHeap(1);
-                families.moveFunds();
+            weigh(Feature.SUB_ACCOUNTS, 10, unspoiled(1, () -> {
+                families.fundANewcomer(() -> nodes.announceHeap(1));
                 nodes.announceHeap(4_096);
-            });
+            }));
         }
     }
 

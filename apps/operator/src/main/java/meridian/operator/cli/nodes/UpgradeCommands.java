@@ -2,9 +2,10 @@ package meridian.operator.cli.nodes;
 
 import java.time.Duration;
 import java.util.Optional;
+import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Cluster;
-import meridian.operator.cluster.WaitNotices;
+import meridian.operator.cluster.NodeStatus;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.upgrade.Maintenance;
@@ -32,6 +33,16 @@ public final class UpgradeCommands {
         @Override
         public Integer call() {
             try (LocalCluster cluster = target.localCluster()) {
+                if (cluster.cluster().statuses(cluster.config().replicas()).stream()
+                                .filter(NodeStatus::answered)
+                                .mapToLong(status -> status.number("halted_at"))
+                                .min()
+                                .orElse(0)
+                        > 0) {
+                    throw new OperatorException(
+                            "trading is halted at a poisoned record, and a roll would wait for ready replicas."
+                                    + " Restart them all at once: see docs/runbooks/poisoned-record.md");
+                }
                 Distribution chosen = Distribution.named(distribution);
                 int replaced = new RollingUpgrade(cluster, chosen, out()::println).run();
                 out().printf("Every node runs build %s; %d were replaced.%n", chosen.buildId(), replaced);
@@ -53,7 +64,8 @@ public final class UpgradeCommands {
         @Override
         public Integer call() {
             Cluster cluster = target.cluster();
-            return step(new Maintenance(cluster, Duration.ofSeconds(timeoutSeconds)), cluster.node(name));
+            return step(
+                    new Maintenance(cluster, Duration.ofSeconds(timeoutSeconds), err()::println), cluster.node(name));
         }
 
         abstract int step(Maintenance maintenance, NodeConfig node);
@@ -116,12 +128,20 @@ public final class UpgradeCommands {
 
     @Command(name = "snapshot", description = "Have the snapshotters save the state now, and wait for it.")
     public static final class Snapshot extends ClusterCommand {
+        @Option(
+                names = "--await-history",
+                description =
+                        "After a switch of rules or version, also wait until the SQL history has passed it, as a roll must.")
+        private boolean awaitsHistory;
+
         @Override
         public Integer call() {
-            Maintenance maintenance = new Maintenance(target.cluster(), Duration.ofMinutes(5));
-            out().printf(
-                            "There is a certified snapshot at sequence %d.%n",
-                            maintenance.takeSnapshot(new WaitNotices(err())));
+            Maintenance maintenance = new Maintenance(target.cluster(), Duration.ofMinutes(5), err()::println);
+            long sequence = maintenance.takeSnapshot();
+            out().printf("There is a certified snapshot at sequence %d.%n", sequence);
+            if (awaitsHistory && maintenance.lastSwitch() > 0) {
+                maintenance.awaitHistoryThrough(sequence);
+            }
             return 0;
         }
     }
