@@ -26,6 +26,6 @@ Only the last option was built.
 |---|---|
 | Whenever most members are on copies | Every restore, and every `chown -R`, would need an override that tells the operator nothing new |
 | Whenever most are, but not all | Moving two sequencers' directories would need one, although sound relays prove that nothing is missing |
-| **The same, if a relay may have forgotten records** | Chosen. One member's own disk shows that nobody decided to restore the venue, and nothing else can vouch for the copies |
+| **The same, if a relay may have forgotten records** | Chosen. A member that is on no copy shows that nobody decided to restore the venue, and nothing else can vouch for the copies |
 
 [evidence.pml](../docs/models/evidence.pml) checks both rules, and shows that none can cover snapshots of whole disks.

@@ -14,6 +14,7 @@
  */
 #define N 3
 #define RECORDS 3
+#define ALL_RESTORED (copied[0] && copied[1] && copied[2])
 
 byte log[N], acknowledged[N], mark[N];
 bool copied[N], lost[N];
@@ -69,11 +70,11 @@ active proctype cluster() {
 #ifdef NO_DOUBT
         doubt = false;
 #endif
-        starts = intact >= 2 && stream <= best && !(originals == 1 && doubt);
+        starts = intact >= 2 && stream <= best && !(originals < 2 && !ALL_RESTORED && doubt);
 #ifdef ALWAYS_ASK
         starts = starts && !doubt;
 #endif
-        assert(!starts || best >= passedOn || originals == 0);
+        assert(!starts || best >= passedOn || ALL_RESTORED);
         assert(starts || harmed)
     }
 }

@@ -34,6 +34,7 @@ A member that has had no leader for 2 s now logs how it and its peers stand, whi
 There is none that fails, since nothing has repeated it: not 7 such kills on real processes, nor about 120 in one JVM, most of them with random delays, lost votes and slow appends. A review added six with the logs set by hand, in which either old member missed the admission or the newcomer heard the leader last, and each elected within about a second. The deterministic simulation cannot help, because it has a stand-in for Ratis and no elections of this kind. `MemberChangeTest` and `RandomMemberChangesTest` have the scenes that are understood.
 `MemberChangeTest.theLeaderDiesWhenOneOldMemberHasTheAdmissionAndTheOtherHasNot` is the nearest to what the logs showed: three members grow to four, the admission is uncommitted, and all three survivors are needed. It passes.
 The outsider's `rounds` keeps making the scene, and if nobody leads within 5 s it saves every sequencer's status and threads. It has killed the leader in 22 changes of members, additions and removals, and another was elected each time ([195](../195-two-hundred-rounds-of-faults.md)).
+Nine more kills on real processes, each as the leader first showed four members, had small segments, 2,000 orders a second and very busy processors. Another member led within 0.9 s each time.
 
 ## Cost
 

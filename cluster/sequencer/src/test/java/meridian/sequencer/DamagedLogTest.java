@@ -20,11 +20,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import meridian.stream.log.StreamLog;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.function.CheckedFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -104,18 +108,44 @@ class DamagedLogTest {
 
     @Test
     void suchDamageOnEveryHolderIsNoticed() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
-            expectAWaitAfterDamageOnEveryHolder(cluster, new byte[PAGE_BYTES]);
+        try (Cluster cluster = Cluster.of(directory, 3);
+                Recording forces = new Recording()) {
+            forces.enable("jdk.FileForce").withoutThreshold();
+            forces.start();
+            expectAWaitAfterDamageOnEveryHolder(cluster, home -> markAfterAPowerCut(home, forces));
         }
     }
 
-    private static void expectAWaitAfterDamageOnEveryHolder(Cluster cluster, byte[] mark) throws Exception {
+    /** What was written to it is lost unless it was forced after the log. */
+    private byte[] markAfterAPowerCut(Path home, Recording forces) throws IOException {
+        Path events = directory.resolve("forces.jfr");
+        Path mark = home.resolve("raft-synced");
+        forces.dump(events);
+        String forcedLast = RecordingFile.readAllEvents(events).stream()
+                .filter(event -> event.hasField("path"))
+                .sorted(Comparator.comparing(RecordedEvent::getEndTime).reversed())
+                .map(event -> String.valueOf(event.getString("path")))
+                .filter(path -> path.startsWith(home.toString()) && path.matches(".*(raft-synced|log_inprogress_.*)"))
+                .findFirst()
+                .orElse("");
+        return forcedLast.equals(mark.toString()) ? Files.readAllBytes(mark) : NO_ENTRY;
+    }
+
+    @Test
+    void soIsDamageThatZeroesTheMarkToo() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            expectAWaitAfterDamageOnEveryHolder(cluster, home -> new byte[PAGE_BYTES]);
+        }
+    }
+
+    private static void expectAWaitAfterDamageOnEveryHolder(
+            Cluster cluster, CheckedFunction<Path, byte[], IOException> markIn) throws Exception {
         List<String> members = cluster.names();
         cluster.crash(cluster.followers().get(0));
         cluster.trade(500);
         for (String holder : cluster.names()) {
             cluster.crash(holder);
-            hideDamageIn(cluster.directory(holder), mark);
+            hideDamageIn(cluster.directory(holder), markIn.apply(cluster.directory(holder)));
         }
 
         cluster.startAll(members);
@@ -133,7 +163,7 @@ class DamagedLogTest {
             withExceptions = AssertionError.class)
     void soIsAReturnOfEveryHolderToASnapshot() throws Exception {
         try (Cluster cluster = Cluster.of(directory, 3)) {
-            expectAWaitAfterDamageOnEveryHolder(cluster, NO_ENTRY);
+            expectAWaitAfterDamageOnEveryHolder(cluster, home -> NO_ENTRY);
         }
     }
 

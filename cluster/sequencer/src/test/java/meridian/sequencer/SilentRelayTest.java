@@ -48,7 +48,8 @@ class SilentRelayTest {
     enum Loss {
         WIPED,
         RESTORED,
-        POWER_CUT
+        POWER_CUT,
+        WIPED_WITH_THE_THIRD_MEMBER
     }
 
     @ParameterizedTest
@@ -59,6 +60,10 @@ class SilentRelayTest {
             Path home = cluster.directory("relay-1");
             switch (loss) {
                 case WIPED -> cluster.wipe("relay-1");
+                case WIPED_WITH_THE_THIRD_MEMBER -> {
+                    cluster.wipe("relay-1");
+                    cluster.wipe(LAGGARD);
+                }
                 case RESTORED -> Files.delete(home.resolve("original"));
                 case POWER_CUT ->
                     Files.writeString(
@@ -109,9 +114,7 @@ class SilentRelayTest {
             tradeWithoutTheLaggardAndStopAll(cluster);
             cluster.wipe("sequencer-1");
             cluster.wipe("sequencer-2");
-            Path home = cluster.directory("relay-1");
-            Files.delete(home.resolve("stream-end"));
-            RejoinTest.scribbleOn(home.resolve("stream/0000000000000000001.stream"), 30);
+            damageTheRelaysFirstBlock(cluster);
 
             try (LiveNode relay = cluster.startRelay("relay-1")) {
                 assertThat(relay.admin().sequence()).isZero();
@@ -123,6 +126,38 @@ class SilentRelayTest {
                 cluster.overrideThoseThatSay("have their data", "relay-1");
             }
         }
+    }
+
+    @Test
+    void butNeedNotNameItIfTheBestLogHasThem() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            try (LiveNode relay = cluster.startRelay("relay-1")) {
+                cluster.trade(100);
+                cluster.awaitRelay(relay);
+            }
+            cluster.trade(1);
+            cluster.awaitAllApplied();
+            MEMBERS.forEach(cluster::crash);
+            cluster.wipe("sequencer-1");
+            cluster.wipe("sequencer-2");
+            damageTheRelaysFirstBlock(cluster);
+
+            try (LiveNode relay = cluster.startRelay("relay-1")) {
+                cluster.startAll(MEMBERS);
+                awaitAllToSay(cluster, ".*have their data.*");
+
+                assertThat(cluster.post("sequencer-1", "/admin/override", Map.of("reason", "disks lost"))
+                                .toString())
+                        .contains("last_record");
+                assertThat(relay.admin().status().get("events").toString()).contains("stream_salvaged");
+            }
+        }
+    }
+
+    private static void damageTheRelaysFirstBlock(Cluster cluster) throws IOException {
+        Path home = cluster.directory("relay-1");
+        Files.delete(home.resolve("stream-end"));
+        RejoinTest.scribbleOn(home.resolve("stream/0000000000000000001.stream"), 30);
     }
 
     @Test

@@ -58,7 +58,7 @@ public final class RelayCheck {
     /**
      * @param relay the one that is furthest beyond the log, if any is, with {@code relaySequence} its last number
      * @param silent those that have not answered
-     * @param damaged those that keep records beyond the log in {@code stream-damaged}
+     * @param unproved the last record of each that has any beyond the log only in {@code stream-damaged}
      * @param anyForgetful whether one may have lost records that it had passed on
      * @param anyGivenUp whether one was passed over as one of the {@link LostRelays}
      */
@@ -68,7 +68,7 @@ public final class RelayCheck {
             long relaySequence,
             Set<NodeConfig> allAhead,
             List<NodeConfig> silent,
-            List<NodeConfig> damaged,
+            Map<NodeConfig, Long> unproved,
             boolean anyForgetful,
             boolean anyGivenUp) {
         public StreamEnds ends() {
@@ -86,9 +86,12 @@ public final class RelayCheck {
         }
 
         /** Why an operator who has declared these relays lost may not end history yet. */
-        public Optional<String> objectionToGoingWithout(Set<NodeConfig> lost) {
+        public Optional<String> objectionToGoingWithout(Set<NodeConfig> lost, long lastKept) {
+            List<NodeConfig> damaged = unproved.keySet().stream()
+                    .filter(keeper -> unproved.get(keeper) > lastKept)
+                    .toList();
             if (!lost.containsAll(damaged)) {
-                return Optional.of("records beyond this sequencer's log lie behind damage at " + namesOf(damaged)
+                return Optional.of("records beyond the best log lie behind damage at " + namesOf(damaged)
                         + ", and clients may have heard of them. `meridian replay --files` prints them from stream-damaged. To go on without them, add --lost "
                         + namesOf(Stream.concat(silent.stream(), damaged.stream())
                                 .distinct()
@@ -163,7 +166,7 @@ public final class RelayCheck {
         }
         boolean anyAwaited = false;
         boolean anyGivenUp = false;
-        List<NodeConfig> damaged = new ArrayList<>();
+        Map<NodeConfig, Long> damaged = new LinkedHashMap<>();
         for (int i = 0; i < sources.size(); i++) {
             Comparison comparison = compare(sources.get(i), end, nowNanos);
             anyAwaited |= comparison == Comparison.AWAITED;
@@ -176,9 +179,9 @@ public final class RelayCheck {
             Source source = sources.get(i);
             if (answered.contains(relays.get(i)) && lost.isLeftBehind(relays.get(i), source.timelines(), committed)) {
                 anyGivenUp = true;
-            } else if (source.unprovedSequence() > end.state().sequence()
+            } else if (source.unprovedSequence() > Math.max(end.state().sequence(), source.lastSequence())
                     && !committed.hasGivenUp(new HistoryEnd(source.timelines(), source.unprovedSequence()))) {
-                damaged.add(relays.get(i));
+                damaged.put(relays.get(i), source.unprovedSequence());
             }
         }
         ahead.entrySet().removeIf(relay -> isGivenUp(relay.getKey(), relay.getValue(), committed));

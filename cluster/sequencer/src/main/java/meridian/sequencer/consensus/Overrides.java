@@ -104,7 +104,7 @@ public final class Overrides {
             Optional<String> objection = guard.isTrusted()
                     ? Optional.empty()
                     : best.objection(giveUpTo, this::nameOf)
-                            .or(() -> best.isBesideALeader() ? Optional.empty() : silentRelays(own, lostRelays));
+                            .or(() -> best.isBesideALeader() ? Optional.empty() : silentRelays(own, best, lostRelays));
             if (objection.isEmpty()) {
                 return new DeclaredEnd(override(own, heard, best.isBesideALeader(), lostRelays), best.lastSequence());
             }
@@ -116,9 +116,10 @@ public final class Overrides {
         }
     }
 
-    private Optional<String> silentRelays(Report own, Set<NodeConfig> lost) {
+    private Optional<String> silentRelays(Report own, BestLog best, Set<NodeConfig> lost) {
         return relays.findingFor(own.last())
-                .map(finding -> finding.objectionToGoingWithout(lost))
+                .map(finding -> finding.objectionToGoingWithout(
+                        lost, best.lastSequence().orElse(0)))
                 .orElse(Optional.of("it has yet to ask the relays how far the stream went. Give the command again"));
     }
 

@@ -93,13 +93,14 @@ public final class RaftMember implements CommittedLog, Candidacy, AutoCloseable 
                 TimeUnit.MICROSECONDS.toNanos(node.cluster().get(Setting.SPIN_US)));
         quorumReviewedNanos = node.clock().nanoTime();
         lane = new SlowLane(node.background());
+        boolean founds = guard.isFounder();
         opener = new Opener(
                 node,
                 files,
                 new Transport(node, peers, guard, disk, replication),
                 position -> new Hooks(position, peers::wakeUp, this::onCommitted, this::onLogFailure)
                         .keptBy(upkeep)
-                        .standingOnlyIf(() -> guard.isTrusted() || guard.isFounder()));
+                        .standingOnlyIf(() -> guard.isTrusted() || founds));
         inbox = new Inbox(node, this, peers, guard);
         settledLives = new SettledLives(node, peers.roll(), lane, guard.memory()::breakSeal);
         sealer = new Sealer(node, guard);

@@ -223,7 +223,7 @@ public final class RejoinGuard {
         List<Integer> copies = ids(reports, report -> report.is(Flag.COPIED));
         List<Integer> originals =
                 intact.stream().filter(id -> !copies.contains(id)).toList();
-        if (originals.isEmpty()
+        if (copies.containsAll(membership.voters())
                 || membership.meetsEveryMajority(originals)
                 || best.index() >= recovery.index()
                 || ids(reports, report -> report.last().equals(best) && report.is(Flag.RELAY_FORGETFUL))
