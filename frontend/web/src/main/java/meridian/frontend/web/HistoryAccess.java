@@ -33,6 +33,11 @@ final class HistoryAccess {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PROMPT_MILLIS = 200;
 
+    /** From {@link #ask}. Its caller tries again shortly, and holds none of the few threads meanwhile. */
+    static final class NotYet extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
     @FunctionalInterface
     interface Reading<T> {
         T read(Sql sql) throws SQLException;
@@ -98,14 +103,9 @@ final class HistoryAccess {
     /** @param neededNanos the answer would be wrong if the history ended well before this, or before now if that is earlier */
     <T> T ask(Market market, long neededNanos, long receivedNanos, Question<T> question) {
         long dueNanos = Math.min(neededNanos, dueNanos(receivedNanos));
-        do {
-            Optional<Found<T>> found = read(dueNanos, 0, about(market, question));
-            if (found.isPresent()) {
-                return found.get().value();
-            }
-            LockSupport.parkNanos(POLL_NANOS);
-        } while (System.nanoTime() - receivedNanos < CATCH_UP_NANOS);
-        throw outOfDate();
+        return read(dueNanos, 0, about(market, question))
+                .orElseThrow(() -> System.nanoTime() - receivedNanos < CATCH_UP_NANOS ? new NotYet() : outOfDate())
+                .value();
     }
 
     /** For a sum over a day, in which the last seconds hardly count. */

@@ -20,6 +20,8 @@ import org.agrona.collections.Long2LongHashMap;
 final class Key {
     private static final String ALGORITHM = "HmacSHA256";
 
+    final OrderLookUps lookUps = new OrderLookUps();
+
     private final Caller share;
     private final ApiKey name;
     private final String password;

@@ -86,10 +86,11 @@ final class TradeConversation extends Conversation {
     @SuppressWarnings("FutureReturnValueIgnored") // The next request waits only for the outer future.
     private CompletableFuture<JsonObject> inTurn(String operation, Trading.Instruction instruction) {
         Trading trading = api.trading();
+        CompletableFuture<Ids> prepared = trading.prepare(operation, instruction);
         // A long line would overflow the stack if each request called the next.
         Executor thread = handedOn.isDone() ? Runnable::run : task -> context.runOnContext(turn -> task.run());
         CompletableFuture<CompletableFuture<JsonObject>> sent = handedOn.handle((earlier, failure) -> instruction)
-                .thenComposeAsync(next -> trading.prepare(operation, next), thread)
+                .thenComposeAsync(next -> prepared, thread)
                 .thenApply(ids -> trading.carryOut(operation, instruction, ids));
         handedOn = sent;
         return sent.thenCompose(Function.identity());

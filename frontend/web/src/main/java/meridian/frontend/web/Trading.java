@@ -43,9 +43,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
 
     /** Asks the venue whatever must be known before the request is sent, which is usually nothing. */
     CompletableFuture<Ids> prepare(String operation, Instruction instruction) {
-        if (System.nanoTime() - instruction.receivedNanos() > KeySession.DEADLINE_NANOS) {
-            return CompletableFuture.failedFuture(Refusal.notCarriedOut());
-        }
+
         CompletableFuture<Ids> known = queries.ids(instruction.key());
         return operation.equals("amend")
                 ? known.thenCompose(ids -> checkRepeatedTerms(instruction, ids).thenApply(checked -> ids))
@@ -62,9 +60,10 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         // After the round trip, the query reflects even an order that has just been placed elsewhere.
         CompletableFuture<Optional<OwnOrder>> found = send(
                         instruction, OrderRequests.roundTrip(), ids.timelines().present())
-                .thenCompose(newest -> queries.ask(instruction.key(), venue -> venue.order(0, name)));
+                .thenCompose(newest ->
+                        instruction.key().lookUps.find(name, question -> queries.ask(instruction.key(), question)));
         return Refusal.after(LOOK_UP_NANOS, found, Refusal::notCarriedOut)
-                .thenAccept(order -> order.filter(own -> own.openQuantity() > 0).ifPresent(terms::requireThoseOf));
+                .thenAccept(order -> order.ifPresent(terms::requireThoseOf));
     }
 
     private static OrderName name(Query fields, Ids ids) {

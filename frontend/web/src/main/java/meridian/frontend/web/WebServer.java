@@ -22,7 +22,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** One of the threads that serve HTTP, with the connections that it has been dealt. It never blocks. */
 final class WebServer extends VerticleBase {
@@ -30,6 +32,7 @@ final class WebServer extends VerticleBase {
     private static final int SHARED_FREE_PORT = -1;
     private static final int SILENCE_SECONDS = 60;
     private static final long FORGET_MILLIS = 10_000;
+    private static final Executor NEXT_LOOK = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
     private final WebSettings settings;
     private final Endpoints endpoints;
@@ -164,7 +167,7 @@ final class WebServer extends VerticleBase {
         CompletableFuture<JsonObject> answer = api.get(request, query).orElseGet(() -> {
             Endpoints.Endpoint endpoint = endpoints.at(request.path());
             return endpoint.blocks()
-                    ? caller.askHistory(() -> endpoint.answer().apply(query), historyThreads)
+                    ? askHistory(caller, () -> endpoint.answer().apply(query))
                     : CompletableFuture.completedFuture(endpoint.answer().apply(query));
         });
         answerLater(request, caller, answer.thenApply(result -> {
@@ -200,6 +203,14 @@ final class WebServer extends VerticleBase {
     private void succeed(HttpServerRequest request, Caller caller, JsonObject result) {
         answer(request, 0, "OK", result);
         caller.onAnswered(request.response().bytesWritten());
+    }
+
+    private CompletableFuture<JsonObject> askHistory(Caller caller, Supplier<JsonObject> question) {
+        return caller.askHistory(question, historyThreads)
+                .exceptionallyCompose(failure -> failure.getCause() instanceof HistoryAccess.NotYet
+                        ? CompletableFuture.completedFuture(question)
+                                .thenComposeAsync(again -> askHistory(caller, again), NEXT_LOOK)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private void onSocket(ServerWebSocket socket, HttpConnection connection, Conversation subscriber) {
