@@ -111,27 +111,27 @@ async function nothingTradesAfterCancelAll() {
   assert.equal(result.listIsComplete, false);
 }
 
-async function cancelAllSaysWhatAHaltedBookKeeps() {
+async function cancelAllReachesAHaltedBook() {
   const [trader, bystander] = [await newTrader(105), await newTrader(106)];
   const symbol = await newSpot('HALT', 105, trader);
-  const kept = await place(trader, symbol, 'buy', 1, 10);
+  await place(trader, symbol, 'buy', 1, 10);
   for (const client of [trader, bystander]) await place(client, SPOT, 'buy', 0.01, 59_000);
   await meridian('halt HALT-USD');
   const cancelAll = (client) => patiently(() => client.cancelAllOrders(undefined, { type: 'spot' }));
   const open = async (client) => ids(await patiently(() => client.fetchOpenOrders(undefined, undefined, undefined, { type: 'spot' })));
-  await assert.rejects(cancelAll(trader), /170210.*HALT-USD/);
+  await cancelAll(trader);
   await cancelAll(bystander);
-  assert.deepEqual([await open(trader), await open(bystander)], [[kept], []]);
+  assert.deepEqual([await open(trader), await open(bystander)], [[], []]);
 }
 
-/** Over its rate, a session gets the same rejection for a halted book as for one without orders. */
 async function cancelAllOverTheRateDoesNotTakeAHaltedBookForEmpty() {
   await newTrader(108);
   const trader = await ready(JSON.parse(await meridian('api-key create 108 --trade --orders-per-second 1 --burst 1 --json')), url);
   const symbol = await newSpot('RATE', 108, trader);
   await place(trader, symbol, 'buy', 1, 10);
   await meridian('halt RATE-USD');
-  await assert.rejects(trader.cancelAllOrders(symbol));
+  await patiently(() => trader.cancelAllOrders(symbol));
+  assert.deepEqual(await patiently(() => trader.fetchOpenOrders(symbol)), []);
 }
 
 /** The server asks for the listings once a second. */
@@ -199,7 +199,7 @@ await play(
   aSpotStopGoesByThePriceThatTriggersIt,
   noParameterOfAReadIsIgnored,
   nothingTradesAfterCancelAll,
-  cancelAllSaysWhatAHaltedBookKeeps,
+  cancelAllReachesAHaltedBook,
   cancelAllOverTheRateDoesNotTakeAHaltedBookForEmpty,
   cancelAllReachesABookThatHasJustBeenListed,
   evenUnderASymbolThatItKnowsAsDelisted,
