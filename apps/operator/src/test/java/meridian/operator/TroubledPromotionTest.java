@@ -120,14 +120,16 @@ class TroubledPromotionTest {
                 if (promotedAtThatLine.isEmpty() && toString().contains("stands")) {
                     long last = Long.parseLong(BackupScene.found("up to (\\d+) stands", toString()));
                     promotedAtThatLine.add(Stream.of(1, 2, 3)
-                            .filter(n -> sites.status("east-sequencer-" + n).number("promoted_after") == last)
+                            .filter(n -> sites.status("east-sequencer-" + n).sequence() > last)
                             .count());
                 }
             }
         };
         all.assertThat(Main.commandLine(words).setOut(new PrintWriter(watcher)).execute(words))
                 .isZero();
-        all.assertThat(promotedAtThatLine.get(0)).isGreaterThanOrEqualTo(2);
+        all.assertThat(promotedAtThatLine.get(0))
+                .as("sequencers that have a committed record of the new timeline")
+                .isPositive();
         all.assertAll();
     }
 

@@ -33,11 +33,15 @@ final class LeaderProbe implements LinkHandler {
         final Link link;
         final long startNanos;
         boolean connected;
+        /** Its start, until it has connected. TCP may do that with a second try, just before the attempt would be given up. */
+        long movedNanos;
+
         int looks;
 
         Attempt(Link link, long startNanos) {
             this.link = link;
             this.startNanos = startNanos;
+            movedNanos = startNanos;
         }
     }
 
@@ -104,7 +108,7 @@ final class LeaderProbe implements LinkHandler {
     private long betweenDialsNanos(long nowNanos, boolean clientsWait) {
         if (isOfOtherSite() && nowNanos - reachedNanos > SILENCE_NANOS) {
             return clientsWait ? REDIAL_FOR_A_CLIENT_NANOS : REDIAL_NANOS;
-        } else if (attempts.isEmpty()) {
+        } else if (attempts.isEmpty() || isComingBack(nowNanos)) {
             return REDIAL_NANOS;
         }
         // Each new link times the round trip. The first few come sooner, since a process that starts is slow.
@@ -116,12 +120,13 @@ final class LeaderProbe implements LinkHandler {
         long ageNanos = nowNanos - attempt.startNanos;
         if (!attempt.connected && (attempt.link.isOpen() || attempt.link.isHandshaking())) {
             attempt.connected = true;
+            attempt.movedNanos = nowNanos;
             connectNanos = Math.min(ageNanos + ageNanos / 2 + JITTER_NANOS, LONGEST_ROUND_TRIP_NANOS);
             onReached(nowNanos);
         } else if (!attempt.connected && ++attempt.looks >= LOOKS_AT_AN_ATTEMPT && ageNanos >= connectNanos) {
             onFailed(attempt, true, nowNanos);
         }
-        if (attempt.link.isOverdue(Math.min(ageNanos, nowNanos - newsNanos), SILENCE_NANOS)) {
+        if (attempt.link.isOverdue(Math.min(nowNanos - attempt.movedNanos, nowNanos - newsNanos), SILENCE_NANOS)) {
             attempt.link.close();
         }
     }

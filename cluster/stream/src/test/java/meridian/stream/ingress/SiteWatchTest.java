@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
@@ -141,6 +142,19 @@ class SiteWatchTest {
     }
 
     @Test
+    void aLinkThatIsMendedWhileClientsKeepComingTurnsNoneAway() {
+        pass(3_000);
+        List<CompletableFuture<Boolean>> verdicts = new ArrayList<>();
+        for (int newcomer = 0; newcomer < 500; newcomer++) {
+            west = newcomer < 350 ? West.CUT_OFF : West.ANSWERS;
+            verdicts.add(watch.admit());
+            pass(10);
+        }
+        assertThat(verdicts.stream().filter(verdict -> !verdict.getNow(false)).count())
+                .isZero();
+    }
+
+    @Test
     void aPauseOfTheWatchTurnsNobodyAway() {
         west = West.CUT_OFF;
         pass(3_000);
@@ -177,15 +191,15 @@ class SiteWatchTest {
         }
     }
 
-    /** Its fate is sealed when it is dialled, since TCP sends nothing again within its life. */
+    /** One that is lost is tried again by TCP after a second. */
     private Link connect(boolean leads, LinkHandler handler) {
         boolean lost = west == West.CUT_OFF || (west == West.LOSSY && losses.nextBoolean());
-        long opensAt = lost ? Long.MAX_VALUE : nowMillis + ROUND_TRIP_MILLIS;
-        long speaksAt =
-                !lost && west != West.FROZEN ? nowMillis + (leads ? 5L : 3L) * ROUND_TRIP_MILLIS : Long.MAX_VALUE;
+        AtomicLong opensAt = new AtomicLong(lost ? Long.MAX_VALUE : nowMillis + ROUND_TRIP_MILLIS);
+        long triedAgainAt = nowMillis + 1_000;
+        long speaksAfter = west == West.FROZEN ? Long.MAX_VALUE : (leads ? 4L : 2L) * ROUND_TRIP_MILLIS;
         CompletableFuture<Void> closed = new CompletableFuture<>();
         Link link = stub(Link.class, (proxy, method, arguments) -> switch (method.getName()) {
-            case "isOpen" -> nowMillis >= opensAt;
+            case "isOpen" -> nowMillis >= opensAt.get();
             case "close" -> closed.complete(null);
             default -> InvocationHandler.invokeDefault(proxy, method, arguments);
         });
@@ -197,10 +211,13 @@ class SiteWatchTest {
         eachMillisecond.add(new Runnable() {
             @Override
             public void run() {
+                if (lost && nowMillis == triedAgainAt && west == West.ANSWERS) {
+                    opensAt.set(nowMillis);
+                }
                 if (closed.isDone()) {
                     eachMillisecond.remove(this);
                     handler.onClose(link, "closed");
-                } else if (nowMillis >= speaksAt
+                } else if (nowMillis - opensAt.get() >= speaksAfter
                         && (west == West.ANSWERS || (west == West.LOSSY && nowMillis % 2_000 < 500))) {
                     handler.onFrame(link, status, 0, length);
                 }

@@ -90,7 +90,7 @@ public final class PromoteCommand extends ClusterCommand {
         }
         awaitStillRelays();
         Promotion promotion = promote();
-        awaitLeaderOf(Timelines.nameOf(promotion.timelineId()));
+        awaitLeaderOf(Timelines.nameOf(promotion.timelineId()), promotion.lastSequence());
         reportLoss(promotion.lastSequence());
         awaitOutput(Timelines.nameOf(promotion.timelineId()), promotion.lastSequence());
         out().printf(
@@ -222,10 +222,16 @@ public final class PromoteCommand extends ClusterCommand {
     }
 
     /** A sequencer answers before the promotion is on its disk. Only a leader shows that a majority has it there. */
-    private void awaitLeaderOf(String timeline) {
+    private void awaitLeaderOf(String timeline, long lastKept) {
         Await.until(siteName + " to elect a leader", PATIENCE, new WaitNotices(err()), () -> {
             List<NodeStatus> sequencers = cluster.statuses(site.nodes(NodeRole.SEQUENCER));
-            return Await.unless(leadsIn(timeline, sequencers), UNFINISHED + NodeStatus.troubles(sequencers));
+            return Await.unless(
+                    leadsIn(
+                            timeline,
+                            sequencers.stream()
+                                    .filter(status -> status.sequence() > lastKept)
+                                    .toList()),
+                    UNFINISHED + NodeStatus.troubles(sequencers));
         });
     }
 
