@@ -24,6 +24,8 @@ A repeat is tried for up to two minutes, since a node can be late on full proces
 
 Each whole table takes far longer than a build can give it, so a build runs a fixed part. `-Dmeridian.table='.*'` runs all of it.
 
+Neither has yet been run to its end. Still to run are `move` killed at each step, `promote` after its first kills and under the other faults, and the keys from a front end's `name` on, although all the settings have been changed at once.
+
 ## What they found
 
 [CM10](bugs/CM10-a-renumbered-voter-counted-for-nothing.md) and [CM11](bugs/CM11-a-killed-command-left-its-password-behind.md).

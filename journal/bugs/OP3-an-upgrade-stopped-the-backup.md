@@ -21,6 +21,7 @@ A backup of 0.4.0 that has no link at the moment of the finalisation is missed, 
 ## Test
 
 `ReleaseUpgradeTest` runs the real older backup, and `ClusterVersionCommandTest` runs this one against the next version.
+The reproduction no longer gets its scene: on real processes, its finalisation was refused with the address of the old backup.
 
 ## Cost
 
