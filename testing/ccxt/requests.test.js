@@ -1,7 +1,7 @@
 // A request is carried out as it was given, or refused, and its answer is its own.
 import assert from 'node:assert/strict';
 import ccxt from 'ccxt';
-import { admittedSocket, newSpot, newTrader, place, play } from './scenes.js';
+import { admittedSocket, letVenueTimePass, newSpot, newTrader, place, play } from './scenes.js';
 import { createKey, eventually, meridian, patiently, ready, startWebServer, url } from './venue.js';
 
 const [SPOT, PERPETUAL] = ['BTC/USD', 'BTC/USD:USD'];
@@ -111,27 +111,27 @@ async function nothingTradesAfterCancelAll() {
   assert.equal(result.listIsComplete, false);
 }
 
-async function cancelAllSaysWhatAHaltedBookKeeps() {
+async function cancelAllReachesAHaltedBook() {
   const [trader, bystander] = [await newTrader(105), await newTrader(106)];
   const symbol = await newSpot('HALT', 105, trader);
-  const kept = await place(trader, symbol, 'buy', 1, 10);
+  await place(trader, symbol, 'buy', 1, 10);
   for (const client of [trader, bystander]) await place(client, SPOT, 'buy', 0.01, 59_000);
   await meridian('halt HALT-USD');
   const cancelAll = (client) => patiently(() => client.cancelAllOrders(undefined, { type: 'spot' }));
   const open = async (client) => ids(await patiently(() => client.fetchOpenOrders(undefined, undefined, undefined, { type: 'spot' })));
-  await assert.rejects(cancelAll(trader), /170210.*HALT-USD/);
+  await cancelAll(trader);
   await cancelAll(bystander);
-  assert.deepEqual([await open(trader), await open(bystander)], [[kept], []]);
+  assert.deepEqual([await open(trader), await open(bystander)], [[], []]);
 }
 
-/** Over its rate, a session gets the same rejection for a halted book as for one without orders. */
 async function cancelAllOverTheRateDoesNotTakeAHaltedBookForEmpty() {
   await newTrader(108);
   const trader = await ready(JSON.parse(await meridian('api-key create 108 --trade --orders-per-second 1 --burst 1 --json')), url);
   const symbol = await newSpot('RATE', 108, trader);
   await place(trader, symbol, 'buy', 1, 10);
   await meridian('halt RATE-USD');
-  await assert.rejects(trader.cancelAllOrders(symbol));
+  await patiently(() => trader.cancelAllOrders(symbol));
+  assert.deepEqual(await patiently(() => trader.fetchOpenOrders(symbol)), []);
 }
 
 /** The server asks for the listings once a second. */
@@ -143,6 +143,25 @@ async function cancelAllReachesABookThatHasJustBeenListed() {
     await meridian(`order buy 1 ${symbol} 10 --session 12`);
     await patiently(() => trader.privatePostV5OrderCancelAll({ category: 'spot' }));
     assert.deepEqual((await eventually(() => trader.privateGetV5OrderRealtime({ category: 'spot', symbol }))).result.list, []);
+  }
+}
+
+async function evenUnderASymbolThatItKnowsAsDelisted() {
+  const trader = await ready(await createKey(12, 'trade'), url);
+  const names = { category: 'spot', symbol: 'ANEW' };
+  const list = () => meridian('list-instrument ANEW --base ANEW --price 10 --tick 0.01 --lot 1');
+  const isShownAs = (status) => eventually(async () => assert.equal((await trader.publicGetV5MarketInstrumentsInfo(names)).result.list[0].status, status));
+  await meridian('list-asset ANEW 6');
+  await list();
+  for (let round = 0; round < 4; round++) {
+    await meridian('delist ANEW');
+    await letVenueTimePass(trader, 2_500); // A tick frees the symbol.
+    await isShownAs('Closed');
+    await list();
+    await meridian('order buy 1 ANEW 10 --session 12');
+    await patiently(() => trader.privatePostV5OrderCancelAll(names));
+    await isShownAs('Trading');
+    assert.deepEqual((await patiently(() => trader.privateGetV5OrderRealtime(names))).result.list, []);
   }
 }
 
@@ -180,8 +199,9 @@ await play(
   aSpotStopGoesByThePriceThatTriggersIt,
   noParameterOfAReadIsIgnored,
   nothingTradesAfterCancelAll,
-  cancelAllSaysWhatAHaltedBookKeeps,
+  cancelAllReachesAHaltedBook,
   cancelAllOverTheRateDoesNotTakeAHaltedBookForEmpty,
   cancelAllReachesABookThatHasJustBeenListed,
+  evenUnderASymbolThatItKnowsAsDelisted,
   serversThatTakeTurnsGiveEachOrderItsOwnOutcome,
 );
