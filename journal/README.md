@@ -459,6 +459,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [K22](bugs/K22-a-reboot-while-another-is-dead.md) With one sequencer of three dead, rebooting the machine of another stops trading until an operator acts, and a wiped one leaves no margin while it catches up
 - [K31](bugs/K31-a-late-role-overfills-its-ring.md) A burst closed a role in both its replicas when their threads were 50 ms late
 - [K37](bugs/K37-pauses-of-the-whole-venue.md) Several things pause the whole venue, and sessions never return to a restarted front end
+- [KC1](bugs/KC1-one-wild-clock-expired-orders.md) One wild clock at a restart expired orders hours early
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
 - [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
 - [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
@@ -471,6 +472,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
 - [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
 - [R21](bugs/R21-gone-while-a-third-replica-had-it.md) `gone` was said of responses that the third replica still had
+- [RC6](bugs/RC6-deadline-passed-before-the-deadline.md) An order gets `DeadlinePassed` before its deadline
 - [RC7](bugs/RC7-a-resend-after-two-minutes-filled-again.md) A resend after two minutes was filled again
 - [TC4](bugs/TC4-recovery-went-on-across-lost-history.md) Recovery went on across lost history
 - [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
@@ -629,8 +631,12 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [K42](bugs/K42-nodes-were-awaited-one-at-a-time.md) `awaitReady` asked nodes one at a time, and ran out of patience
 - [K43](bugs/K43-a-starved-leader-blamed-its-link.md) A leader that was short of processor time handed over because "its link is slow"
 - [K50](bugs/K50-a-cold-handshake-failed-a-test.md) `ActionCopiesTest` failed once under load, and then passed
-- [KC1](bugs/KC1-one-wild-clock-expired-orders.md) One wild clock at a restart expired orders hours early
+- [KB1](bugs/KB1-two-copies-beside-an-empty-disk-asked-nobody.md) Two old copies beside an empty disk asked nobody
+- [KB2](bugs/KB2-mended-damage-refused-an-override.md) Mended damage at a relay refused an override
+- [KB3](bugs/KB3-a-mended-link-turned-clients-away.md) A mended link between the sites turned new clients away
 - [KC2](bugs/KC2-a-rollback-refused-every-tag.md) After a rollback from version 5, everybody's tagged orders were refused
+- [KC3](bugs/KC3-moving-many-stops-got-some-refused.md) Moving many stops on a WebSocket got half of them, and a cancel behind them, refused
+- [KC4](bugs/KC4-waiting-reads-held-up-others.md) While the history lagged, four reads of new candles held up other public reads
 - [L4](bugs/L4-a-steady-session-is-shed-first.md) In an overload the busiest session was shed first, however steady it was
 - [L6](bugs/L6-a-seed-keeps-its-schedule.md) Chaos changed every seed's schedule after two seeds had failed
 - [L8](bugs/L8-the-simulations-two-seconds.md) The simulation's two seconds excused rejections, floods and a replica's return
@@ -752,7 +758,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [RC3](bugs/RC3-two-old-disks-lost-an-order.md) Two old disks and late relays lost an order with no operator
 - [RC4](bugs/RC4-override-passed-over-a-stopped-relay.md) `override` gave up an order that a stopped relay held
 - [RC5](bugs/RC5-a-long-reference-paid-twice.md) A retyped reference of 129 characters paid twice
-- [RC6](bugs/RC6-deadline-passed-before-the-deadline.md) An order gets `DeadlinePassed` before its deadline
 - [RD1](bugs/RD1-closed-https-connections-still-counted.md) The web server went on counting HTTPS connections that their client had closed
 - [S1](bugs/S1-erasing-a-copy-erased-the-original.md) `down --erase` on a copy of a cluster's directory deleted the original
 - [S2](bugs/S2-a-failed-up-erased-history.md) A first `up` that failed erased history that it had not made
@@ -799,6 +804,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [SE4](bugs/SE4-override-passed-over-salvaged-records.md) An override gave up records that a relay had set aside, without a word
 - [SE5](bugs/SE5-an-unmounted-relays-ring-was-deleted.md) A relay deleted the ring of a killed neighbour whose volume was unmounted
 - [SE6](bugs/SE6-replay-printed-a-stack-trace-at-damage.md) `replay --files` printed a stack trace at damage
+- [SE7](bugs/SE7-a-lone-sequencer-vouched-for-itself.md) A lone sequencer vouched for itself
 - [SQ1](bugs/SQ1-one-full-disk-cancelled-every-order.md) One full disk of three cancelled every order once a sequencer had been removed
 - [SQ2](bugs/SQ2-relays-kept-the-old-voters.md) After a put-back, relays ignored changes of the members
 - [SQ3](bugs/SQ3-a-new-name-lost-the-logs.md) Changing `name` in the cluster file made every log count as lost
