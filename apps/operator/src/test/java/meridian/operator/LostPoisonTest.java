@@ -59,7 +59,8 @@ class LostPoisonTest extends BackupScene {
                 abandoned.resolve("0123456789abcdef"));
         cluster.config().nodes().forEach(node -> cluster.wipe(node.name()));
         succeed("restore --from " + home.resolve("backup"));
-        startAll();
+        cluster.config().nodes().forEach(node -> cluster.start(node.name(), Distribution.current()));
+        cluster.awaitReady(PATIENCE);
 
         succeed("lost " + abandoned + " --to " + home.resolve("lost"));
 
