@@ -159,7 +159,15 @@ public final class PromoteCommand extends ClusterCommand {
             promotion = chooseBy(
                     askAMajority("plan-promotion", Map.of(), UNFINISHED).values());
         }
-        askAMajority("promote", parametersOf(promotion), UNFINISHED);
+        try {
+            askAMajority("promote", parametersOf(promotion), UNFINISHED);
+        } catch (OperatorException refused) {
+            // The others refuse if they have already elected the first, and then get the promotion from it.
+            List<NodeStatus> sequencers = cluster.statuses(site.nodes(NodeRole.SEQUENCER));
+            if (!leadsIn(Timelines.nameOf(promotion.timelineId()), sequencers)) {
+                throw refused;
+            }
+        }
         return promotion;
     }
 

@@ -1,0 +1,21 @@
+# CM16: A promotion that had succeeded was called unfinished
+
+Status: fixed.
+
+Found by: the full build at 1a96a5af.
+
+## How it showed
+
+With one of three sequencers down, `promote` failed with "only 1 of the 3 sequencers can take over". The other had answered "it hears a leader".
+
+## Cause
+
+The command promotes one sequencer first, and then asks all. The logs show that the second voted for the first while it was still working on that request. It then refused because of the promotion's own leader.
+
+## Fix
+
+A refusal no longer fails the command if a sequencer of the site leads in the promotion's timeline. The command still waits until that timeline's first record is committed.
+
+## Test
+
+`TroubledPromotionTest.aSequencerThatSleptThroughAMoveTakesPartInAPromotion` failed by this. No test forces the race, which lasts only until the second sequencer has fetched the leader's checkpoint.
