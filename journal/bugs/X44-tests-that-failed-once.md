@@ -14,4 +14,8 @@ Starvation is suspected, and has not been shown.
 
 ## Fix
 
-There is none yet.
+There is none yet for those.
+
+All seven classes passed once more beside a load average of 70 to 200.
+
+A hang of `FixSampleTest` did have a known cause. A thread dump showed the stock engine's MINA 2.1.4 spinning in `SslHandler.handshake` while the test was stopping it. Its first handshake had ended by then, so the engine whose Logon is refused no longer connects again.

@@ -75,6 +75,8 @@ class FixSampleTest {
             }
 
             settings.put("TargetCompID", "Meridian");
+            // MINA 2.1 spins for ever if the engine is stopped during the handshake of another attempt.
+            settings.put("ReconnectInterval", "3600");
             try (StockInitiator mistyped = new StockInitiator(address, FIRM, 1, settings)) {
                 String line = "TargetCompID (56) must be exactly MERIDIAN";
                 Await.until(
