@@ -213,7 +213,7 @@ public record Maintenance(Cluster cluster, Duration patience, Consumer<String> p
 
     /** The last record that changed the rules or the cluster version, or 0. */
     public long lastSwitch() {
-        return cluster.statuses(cluster.config().nodes(NodeRole.SNAPSHOTTER)).stream()
+        return cluster.statuses(cluster.venuesSite().nodes(NodeRole.SNAPSHOTTER)).stream()
                 .filter(NodeStatus::ready)
                 .mapToLong(status -> Math.max(status.number("last_switch"), status.number("cluster_version_changed")))
                 .max()
