@@ -1,0 +1,21 @@
+# KM3: A corrected node ID is refused
+
+Status: open.
+
+Found by: the outside test of the mended commands, at be5c88f5.
+
+## How it showed
+
+A sequencer with a directory of 0.4.0 was started once with a mistyped ID. It then refused its true ID, and advised putting the wrong one back. Deleting the file `node` made it ready again.
+
+## Cause
+
+The mend of CM10 writes the ID down at the start, before the venue has accepted it.
+
+## Fix
+
+There is none yet. The mend of CM10 stays, since a voter that silently counts for nothing is worse.
+
+## Test
+
+`MistypedIdTest` is expected to fail.
