@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import meridian.core.state.Account;
 import meridian.core.state.Accounts;
 import meridian.core.state.Assets;
@@ -104,11 +105,15 @@ public abstract class ExchangeView {
         ClearingSession row = new ClearingSession(state.clearingSessions);
         int firm = row.find(sessionId) ? row.firm() : sessionId;
         long unheardLoss = state.fixOrigins.firstLostReport(sessionId);
+        long recentLoss = state.recoveryNotices.firstLostReport(sessionId);
         return new FirmView(
                 firm,
                 row.find(firm) ? row.lastReportNumber() : 0,
                 lastNumber(Channel.CLEARING, firm),
-                unheardLoss != 0 ? unheardLoss : state.recoveryNotices.firstLostReport(sessionId),
+                LongStream.of(unheardLoss, recentLoss)
+                        .filter(first -> first != 0)
+                        .min()
+                        .orElse(0),
                 state.recoveryNotices.told(sessionId));
     }
 

@@ -32,6 +32,10 @@ final class EngineClock {
     private static final long LONG_AGO_MILLIS = DAYS.toMillis(1);
 
     private final long cameNanos;
+
+    /** What the Logon's SendingTime may lack, if it has only whole seconds. */
+    private final long truncationMillis;
+
     private long localMinusEngineMillis;
 
     /** Of the last message. */
@@ -57,6 +61,7 @@ final class EngineClock {
         localMinusEngineMillis = NANOSECONDS.toMillis(cameNanos) - Math.max(logonEpochMilli, cameEpochMilli);
         testedNanos = cameNanos - TEST_INTERVAL_NANOS;
         this.cameNanos = cameNanos;
+        truncationMillis = logonEpochMilli % 1_000 == 0 ? 999 : 0;
         loggedOnNanos = cameNanos;
     }
 
@@ -113,7 +118,9 @@ final class EngineClock {
      */
     long setBackNanos(long seemingMillis) {
         long setBackMillis = seemingMillis - NANOSECONDS.toMillis(loggedOnNanos - cameNanos);
-        return setBackMillis > DOUBT_MILLIS ? MILLISECONDS.toNanos(Math.min(setBackMillis, LONG_AGO_MILLIS)) : 0;
+        return setBackMillis > DOUBT_MILLIS + truncationMillis
+                ? MILLISECONDS.toNanos(Math.min(setBackMillis, LONG_AGO_MILLIS))
+                : 0;
     }
 
     private String testId() {

@@ -424,6 +424,9 @@ final class ReportStream {
         SessionMessage instead = notice.take(number);
         if (instead != null) {
             writer.send(instead, number - era.base());
+            if (instead.type() == Fix.REJECT && number == resendThrough && number + 1 < answer.number()) {
+                resendThrough++; // QuickFIX/J does not ask for its next chunk after one that ends in a Reject.
+            }
         } else {
             writer.sendGapFill(number - era.base(), number - era.base() + 1, number <= highestSent);
         }

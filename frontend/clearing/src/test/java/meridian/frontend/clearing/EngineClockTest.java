@@ -37,6 +37,15 @@ class EngineClockTest {
         assertThat(ageOf(Fix.NEW_ORDER_SINGLE, answered + 20_000, body -> {})).isBetween(delay, delay + 100);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, 830, 0", "0, 1100, 0", "0, 6000, 6000", "7, 830, 830", "7, 200, 0"})
+    void wholeSecondsDoNotPassForAClockThatWasSetBack(long fraction, long seemingMillis, long setBackMillis) {
+        long sentMilli = 1_800_000_000_000L + fraction;
+        clock = new EngineClock(sentMilli, sentMilli + seemingMillis, 0);
+
+        assertThat(clock.setBackNanos(seemingMillis)).isEqualTo(MILLISECONDS.toNanos(setBackMillis));
+    }
+
     private long ageOf(char type, long sentMillis, Consumer<FixWriter> body) {
         FixWriter writer = new FixWriter("ENGINE", Fix.ORDERS)
                 .begin(type, 2, MILLISECONDS.toNanos(EPOCH_MILLI + aheadMillis + sentMillis));

@@ -206,10 +206,9 @@ class LostHistoryTest extends DropCopyScene {
         trade(1);
         trader.expectOnlyReports();
         trader.resend(2, 2);
-        trader.expect("2 3 " + REPEATED_NOTICE);
+        trader.expect("2 3 " + REPEATED_NOTICE, "3 1 HISTORY");
         trader.expectOnlyReports();
         trader.resend(3, 0);
-        trader.expect("3 1 HISTORY");
         confirmAndExpectNewReports(trader);
     }
 

@@ -159,8 +159,40 @@ class ReportRecoveryTest extends DropCopyScene {
         assertThatThrownBy(() -> fetch(recovery(FIRM), 4, 4)).hasMessageContaining("only through number 2");
     }
 
+    @Test
+    void aSecondLossDoesNotHideTheFirstFromAProgramThatHasMissedBoth() {
+        loseHistoryTwiceAndBetweenTell("RISK");
+
+        assertThatThrownBy(() -> fetch(recoveryBy("BOOKS"), 5, 5)).hasMessageContaining("only through number 2");
+        assertThat(fetch(recoveryBy("BOOKS"), 3, 6)).hasSize(4);
+        assertThat(fetch(recoveryBy("BOOKS"), 6, 6)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "KL2: a session's programs share one number", withExceptions = AssertionError.class)
+    void oneThatHasDealtWithTheFirstIsToldOnlyOfTheSecond() {
+        loseHistoryTwiceAndBetweenTell("RISK");
+
+        assertThatThrownBy(() -> fetch(recoveryBy("RISK"), 6, 6)).hasMessageContaining("only through number 4");
+    }
+
+    private void loseHistoryTwiceAndBetweenTell(String program) {
+        loseHistoryAndTradeTwice();
+        fetch(recoveryBy(program), 3, 4);
+        venue.run(20);
+        loseHistoryAndTradeTwice(9);
+    }
+
+    private ReportClient recoveryBy(String program) {
+        return new ReportClient(venue, venue, frontEnds, FIRM, program, PASSWORD);
+    }
+
     private void loseHistoryAndTradeTwice() {
-        venue.startTimeline(0x7700_0000_00ABL << 8, TimelineCause.Restored);
+        loseHistoryAndTradeTwice(0x7700_0000_00ABL << 8);
+    }
+
+    private void loseHistoryAndTradeTwice(long timeline) {
+        venue.startTimeline(timeline, TimelineCause.Restored);
         venue.indexPrice(1, MID);
         venue.run(20);
         venue.trade(10, 11, 1, MID, 1);
