@@ -20,6 +20,7 @@ class ClockSetBackTest extends DropCopyScene {
 
     ClockSetBackTest() {
         venue.deadDesks = 1;
+        venue.stepVenueTimeToo();
         firmsTarget = Fix.ORDERS;
     }
 
