@@ -163,8 +163,7 @@ final class TradingSession extends SequencedSession {
         }
         hasStopped = true;
         if (orders.outliveConnection()) {
-            clearing.pollUntilDone(
-                    nowNanos -> orders.finish(reports.answer().number(), engine.newestLogon(), nowNanos));
+            clearing.pollUntilDone(nowNanos -> orders.finish(reports.answer().number(), nowNanos));
         } else {
             orders.close();
         }
