@@ -1,6 +1,6 @@
-# KL1: A kill switch that hangs up cancels nothing
+# KL1: A kill switch that hung up cancelled nothing
 
-Status: open.
+Status: fixed.
 
 Found by: the second outside test of FIX Logons.
 
@@ -10,16 +10,16 @@ A program logged on, awaited the answer, sent a mass cancel and closed its socke
 
 ## Cause
 
-It is not confirmed. By reading, the front end logs in to its desk only after it has answered the Logon, and the fix of LG2 forbids every login once the connection has ended.
+The front end logs in to its desk only after it has answered the Logon. The fix of LG2 forbade every login once the connection had ended, even the first.
 
 ## Fix
 
-One attempt let an `OrderFlow` that has outlived its connection log in while its Logon is still the session's newest, and the front end has the venue's output up to a second ago. In the simulator the scene passed with and without it, even with the desks paused for 300 ms, so it was left out.
+An `OrderFlow` that has outlived its connection may log in while its Logon is still the session's newest, and the front end has the venue's output up to a second ago. It never logs in again after it has been evicted.
 
 ## Test
 
-None shows it yet. It has been seen only on real processes.
+`FixDisconnectTest.evenIfItHasOnlyJustLoggedOn` plays the scene, but in the simulator it passes without the fix too. A test that fails without it is still needed. On real processes, three orders of three were cancelled with the fix.
 
 ## Cost
 
-None. Wait for the answer to a cancel before you hang up.
+If the engine logs on elsewhere in the very moment of such a login, the new connection's login can be evicted once, as by a connection that is still open.

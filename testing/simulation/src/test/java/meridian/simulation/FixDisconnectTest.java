@@ -43,14 +43,27 @@ class FixDisconnectTest {
             long withIt = placeAnOrder(trader);
 
             Runnable resume = pauseItsFrontEnd(); // So that it reads both together.
-            trader.submit(new OrderMassCancelRequest(
-                    new ClOrdID("all"),
-                    new MassCancelRequestType(MassCancelRequestType.CANCEL_ALL_ORDERS),
-                    new TransactTime(SystemTime.getLocalDateTime())));
-            trader.disconnect();
+            cancelAllAndHangUp(trader);
             venue.scheduler.runFor(MILLISECONDS.toNanos(50));
             resume.run();
             venue.scheduler.runFor(SECONDS.toNanos(2));
+
+            assertThat(openOrders()).isEqualTo(withIt - 1);
+        }
+    }
+
+    @Test
+    void evenIfItHasOnlyJustLoggedOn() throws Exception {
+        setCancelOnDisconnect(Flag.No);
+        long withIt;
+        try (StockTrader trader = new StockTrader(venue, SESSION)) {
+            withIt = placeAnOrder(trader);
+            trader.disconnect();
+        }
+        try (StockTrader killSwitch = new StockTrader(venue, SESSION, 1)) {
+            killSwitch.isDone = true;
+            killSwitch.atLogon = () -> cancelAllAndHangUp(killSwitch);
+            venue.scheduler.runFor(SECONDS.toNanos(3));
 
             assertThat(openOrders()).isEqualTo(withIt - 1);
         }
@@ -70,6 +83,14 @@ class FixDisconnectTest {
 
             assertThat(openOrders()).isEqualTo(withIt - 1);
         }
+    }
+
+    private static void cancelAllAndHangUp(StockTrader trader) {
+        trader.submit(new OrderMassCancelRequest(
+                new ClOrdID("all"),
+                new MassCancelRequestType(MassCancelRequestType.CANCEL_ALL_ORDERS),
+                new TransactTime(SystemTime.getLocalDateTime())));
+        trader.disconnect();
     }
 
     private void setCancelOnDisconnect(Flag flag) {

@@ -76,6 +76,8 @@ final class StockTrader extends ApplicationAdapter implements LinkHandler, Respo
     /** Whether the venue may end its connection. */
     boolean isDone;
 
+    Runnable atLogon = () -> {};
+
     StockTrader(Venue venue, int sessionId) throws ConfigError {
         this(venue, sessionId, 0);
     }
@@ -109,6 +111,11 @@ final class StockTrader extends ApplicationAdapter implements LinkHandler, Respo
 
     void submit(Message request) {
         assertThat(session.send(request)).isTrue();
+    }
+
+    @Override
+    public void onLogon(SessionID id) {
+        atLogon.run();
     }
 
     @Override

@@ -70,6 +70,7 @@ final class OrderFlow implements SessionListener {
     private boolean isFinishing;
 
     private long finishingSinceNanos;
+    private boolean mayLogInToFinish;
 
     OrderFlow(FixConnection connection, Clearing clearing, LoginClaim claim, InboundNumbers inbound) {
         this.connection = connection;
@@ -165,8 +166,14 @@ final class OrderFlow implements SessionListener {
         return isFinishing;
     }
 
-    /** Returns whether it has closed. */
-    boolean finish(long logon, long nowNanos) {
+    /**
+     * Returns whether it has closed.
+     *
+     * @param newestLogon a login from here would evict the connection of a later one
+     */
+    boolean finish(long logon, long newestLogon, long nowNanos) {
+        polledNanos = nowNanos;
+        mayLogInToFinish = failure == null && newestLogon == logon && clearing.isUpToDateAsOf(nowNanos - STALL_NANOS);
         passOn(logon, nowNanos);
         boolean isOver = answered == released
                 || failure != null
@@ -252,7 +259,9 @@ final class OrderFlow implements SessionListener {
 
     @Override
     public boolean mayLogIn() {
-        return !isEvicted && !isFinishing && clearing.clock().nanoTime() - polledNanos <= STALL_NANOS;
+        return !isEvicted
+                && (!isFinishing || mayLogInToFinish)
+                && clearing.clock().nanoTime() - polledNanos <= STALL_NANOS;
     }
 
     @Override

@@ -25,7 +25,7 @@ abstract class SequencedSession implements FixSession {
 
     final FixConnection connection;
     final Clearing clearing;
-    private final Engine engine;
+    final Engine engine;
     private final Logon logon;
     final ReportStream reports;
     private boolean heardSinceLogon;

@@ -163,7 +163,8 @@ final class TradingSession extends SequencedSession {
         }
         hasStopped = true;
         if (orders.outliveConnection()) {
-            clearing.pollUntilDone(nowNanos -> orders.finish(reports.answer().number(), nowNanos));
+            clearing.pollUntilDone(
+                    nowNanos -> orders.finish(reports.answer().number(), engine.newestLogon(), nowNanos));
         } else {
             orders.close();
         }
