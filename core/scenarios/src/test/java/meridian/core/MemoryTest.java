@@ -203,6 +203,33 @@ class MemoryTest {
     }
 
     @Test
+    void theHighestSessionIdThatIsAcceptedLeavesRoomToTrade() {
+        openTheHighestAndTrade(id -> send.openSession(id, SessionKind.Trader, 1));
+    }
+
+    @Test
+    void soDoesTheHighestAccountId() {
+        openTheHighestAndTrade(id -> send.openAccount(id, 0, 1));
+    }
+
+    private void openTheHighestAndTrade(IntConsumer open) {
+        send.alive(Sender.NODE, 2, HEAP_MEGABYTES);
+        int session = venue.open(1, 1_000_000);
+        int id = 1_000_000;
+        do {
+            id -= 100;
+            open.accept(id);
+        } while (venue.rejection() == RejectReason.VenueFull);
+        assertThat(venue.rejection()).isNull();
+        assertThat(id).isGreaterThan(5_000);
+
+        send.withdraw(1, DOLLARS, 1);
+        assertThat(venue.rejection()).isNull();
+        IntStream.range(0, 1_000).forEach(each -> venue.order(session, 1, Side.Buy, 1, PRICE));
+        assertThat(venue.core.openOrders()).isEqualTo(1_000);
+    }
+
+    @Test
     void aReferenceMovesMoneyOnceHoweverManyCameBetween() {
         IntStream.rangeClosed(0, 10_000_000).forEach(each -> send.fundInsurance(1));
 

@@ -202,22 +202,28 @@ public final class Footprint extends DenseTable {
     }
 
     public boolean fitsSession(int id) {
-        return bytes() + SESSION_ID_BYTES * Math.max(0, id - state.sessions.highestRow()) <= room();
+        return fitsId(bytesOfIds(0, Math.max(0, id - state.sessions.highestRow())));
     }
 
     public boolean fitsAccount(int id) {
-        return bytes(1, 0, 0) + ACCOUNT_ID_BYTES * Math.max(0, id - state.accounts.highestRow()) <= room();
+        return fitsId(ACCOUNT_BYTES + bytesOfIds(Math.max(0, id - state.accounts.highestRow()), 0));
+    }
+
+    /** The highest ID never falls, so one that is far above the others must not take the room that traders need. */
+    private boolean fitsId(long more) {
+        boolean leaps = activeVersion >= 5 && more > room() / 64;
+        return bytes() + more <= (leaps ? room() * 3 / 4 : room());
     }
 
     /** Counts one more if it fits, and returns whether it did. */
     public boolean addAsset() {
-        return bytes(0, 1, 0) <= room() && add(ROW, ASSETS, 1) > 0;
+        return bytes(1, 0) <= room() && add(ROW, ASSETS, 1) > 0;
     }
 
     /** Likewise. A spot book takes nothing that is counted. */
     public boolean addInstrument(boolean perpetual) {
         int more = perpetual ? 1 : 0;
-        return bytes(0, 0, more) <= room() && add(ROW, PERPETUALS, more) >= 0;
+        return bytes(0, more) <= room() && add(ROW, PERPETUALS, more) >= 0;
     }
 
     /** The heap that leaves traders room for a venue filled to its capacity. */
@@ -226,7 +232,7 @@ public final class Footprint extends DenseTable {
     }
 
     public long bytes() {
-        return bytes(0, 0, 0);
+        return bytes(0, 0);
     }
 
     /** A fenced replica holds two states for a while, and a fifth of the heap is for all else. */
@@ -239,8 +245,7 @@ public final class Footprint extends DenseTable {
         return bytes() + ORDER_BYTES * Math.max(0, orders - get(ROW, MOST_ORDERS));
     }
 
-    private long bytes(int moreAccounts, int moreAssets, int morePerpetuals) {
-        long accounts = state.accounts.places.count() + moreAccounts;
+    private long bytes(int moreAssets, int morePerpetuals) {
         long assets = get(checkUnlessTrusting(ROW), ASSETS) + moreAssets;
         long slabs = OTHER_SLABS + assets + get(ROW, PERPETUALS) + morePerpetuals;
         return ORDER_BYTES * get(ROW, MOST_ORDERS)
@@ -250,22 +255,26 @@ public final class Footprint extends DenseTable {
                 + STOP_BYTES * get(ROW, MOST_WAITING)
                 + state.safeguardRows.bytes()
                 + REQUEST_END_BYTES * state.requestEnds.highestRow()
-                + ACCOUNT_BYTES * accounts
+                + ACCOUNT_BYTES * state.accounts.places.count()
                 + SLAB_BYTES * slabs
-                + ACCOUNT_ID_BYTES * state.accounts.highestRow()
-                + SESSION_ID_BYTES * state.sessions.highestRow()
-                + (activeVersion >= 5 ? moreBytesOfIds() : 0);
+                + bytesOfIds(state.accounts.highestRow(), state.sessions.highestRow());
     }
 
-    private long moreBytesOfIds() {
-        return MORE_ACCOUNT_ID_BYTES * state.accounts.highestRow()
-                + MORE_SESSION_ID_BYTES * state.sessions.highestRow();
+    private long bytesOfIds(int accounts, int sessions) {
+        return ACCOUNT_ID_BYTES * accounts
+                + SESSION_ID_BYTES * sessions
+                + (activeVersion >= 5 ? moreBytesOfIds(accounts, sessions) : 0);
+    }
+
+    private static long moreBytesOfIds(int accounts, int sessions) {
+        return MORE_ACCOUNT_ID_BYTES * accounts + MORE_SESSION_ID_BYTES * sessions;
     }
 
     /** Version 5 counts more for the same state. This says whether every account could still place an order under it. */
     public boolean fitsVersionFive() {
         long claims = Math.max(0, holdings() + state.openOrders.bringingBalances() - mostHoldings);
-        return fitsForTrader(true, moreBytesOfIds() + HOLDING_BYTES * claims);
+        long ofIds = moreBytesOfIds(state.accounts.highestRow(), state.sessions.highestRow());
+        return fitsForTrader(true, ofIds + HOLDING_BYTES * claims);
     }
 
     private void raise(Column most, int count) {

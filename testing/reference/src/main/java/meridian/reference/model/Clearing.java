@@ -38,7 +38,7 @@ final class Clearing {
             session.firm = session(request.firmId()).firm;
             require(session.firm.laterSessions.size() < 7, RejectReason.TooManySessions);
         }
-        venue.memory.take(counts -> counts.highestSessionId = Math.max(counts.highestSessionId, id));
+        venue.memory.takeId(counts -> counts.highestSessionId = Math.max(counts.highestSessionId, id));
         session.setCredential(request::credential);
         session.senderCompId = compId;
         venue.sessions.put(id, session);

@@ -67,7 +67,7 @@ final class Membership {
 
     /** Throws unless there is memory for it. */
     Account open(int id, int firmId, int maxOpenOrders, int maxIcebergs) {
-        venue.memory.take(counts -> {
+        venue.memory.takeId(counts -> {
             counts.accounts++;
             counts.highestAccountId = Math.max(counts.highestAccountId, id);
         });
@@ -101,7 +101,7 @@ final class Membership {
             checkRoomToListen(account);
         }
 
-        venue.memory.take(counts -> counts.highestSessionId = Math.max(counts.highestSessionId, id));
+        venue.memory.takeId(counts -> counts.highestSessionId = Math.max(counts.highestSessionId, id));
         boolean cancelOnDisconnect = request.cancelOnDisconnect() == Flag.Yes;
         Session session = new Session(
                 id,

@@ -109,6 +109,15 @@ final class Memory {
         apply(change);
     }
 
+    /** For the last check of a request that opens an account or a session. */
+    void takeId(Consumer<Counts> change) {
+        long footprint = after(change).footprint();
+        if (venue.version >= 5 && footprint - counts.footprint() > room() / 64) {
+            Rejection.require(footprint <= room() * 3 / 4, RejectReason.VenueFull);
+        }
+        take(change);
+    }
+
     /** For a tag, an expiry, a protection or a timer. */
     void checkExtra(Consumer<Counts> change) {
         long footprint = after(change).footprint();
