@@ -350,6 +350,35 @@ class StopsTest {
         exchange.expectAsks(PERPETUAL, level(5, 98), level(1, 105));
     }
 
+    @Test
+    void aNearerOrderGoesBeforeAnotherStopLoss() throws IOException {
+        alice.sells(5).reduceOnly().stop(99).at(101);
+        alice.sells(5).reduceOnly().stop(98).at(98);
+        alice.sells(2).reduceOnly().stop(97).at(97);
+        send.index(PERPETUAL, 99);
+        alice.sells(1).reduceOnly().at(100);
+        exchange.goOnBesideACopy();
+
+        send.index(PERPETUAL, 98);
+        exchange.expectAsks(PERPETUAL, level(5, 98), level(5, 101));
+
+        send.index(PERPETUAL, 97);
+        exchange.expectAsks(PERPETUAL, level(2, 97), level(5, 98));
+    }
+
+    @Test
+    @ExpectedToFail(value = "KR2: the partner goes before the stop is checked", withExceptions = AssertionError.class)
+    void aStopThatIsRefusedLeavesItsPartner() {
+        long profit = alice.sells(10).reduceOnly().at(110);
+        alice.sells(10).reduceOnly().stop(98).pairedWith(profit).at(50);
+
+        send.index(PERPETUAL, 98);
+
+        alice.hears(
+                "triggered #3: 10 at 50, refusal " + RejectReason.OutsidePriceBand.value(),
+                "cancelled #3: 10 TriggerRefused");
+    }
+
     private void moveTrigger(long orderRef, long trigger) {
         send.write(new ReplaceStopEncoder()::wrapAndApplyHeader)
                 .orderRef(orderRef)

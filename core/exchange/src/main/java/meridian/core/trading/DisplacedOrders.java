@@ -34,7 +34,7 @@ final class DisplacedOrders {
         this.risk = risk;
         this.cancels = cancels;
         this.selection = new Selection(state);
-        this.furthest = new FurthestReduceOnly(state);
+        this.furthest = new FurthestReduceOnly(state, order -> order.has(state.releasedStops));
         this.other = new Ticket(state);
     }
 
@@ -57,7 +57,7 @@ final class DisplacedOrders {
         return looked;
     }
 
-    /** Sets aside reduce-only orders, furthest first, until no more than that quantity is left of them. */
+    /** Sets aside reduce-only orders, furthest first and released stops last, until no more than that quantity is left of them. */
     void addReduceOnly(Ticket close, long mostLeft) {
         while (close.position.reducing(close.side()) > Math.max(0, mostLeft)) {
             setAside(hasReduceOnly ? furthest.next(close.account) : furthest.of(close.account, close.side()));

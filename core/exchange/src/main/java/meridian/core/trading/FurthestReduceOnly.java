@@ -14,16 +14,21 @@ import meridian.core.state.State;
 final class FurthestReduceOnly {
     private final OpenOrders openOrders;
     private final Selection selection;
+    private final Predicate<Order> goesLast;
     private final Predicate<Order> compare = this::compare;
 
     private BookSide side;
     private int row;
+    private boolean spared;
     private long signedPrice;
     private long orderId;
+    private boolean lastSpared;
     private long lastSignedPrice;
     private long lastOrderId;
 
-    FurthestReduceOnly(State state) {
+    /** @param goesLast the orders that count as nearer than all others, whatever their prices */
+    FurthestReduceOnly(State state, Predicate<Order> goesLast) {
+        this.goesLast = goesLast;
         this.openOrders = state.openOrders;
         this.selection = new Selection(state);
     }
@@ -31,15 +36,18 @@ final class FurthestReduceOnly {
     /** Its row, or {@code NONE} if there is none. */
     int of(Account account, BookSide closingSide) {
         side = closingSide;
+        spared = false;
         signedPrice = Long.MIN_VALUE;
         return next(account);
     }
 
     /** The furthest of those that are nearer than the one that was found last. */
     int next(Account account) {
+        lastSpared = spared;
         lastSignedPrice = signedPrice;
         lastOrderId = orderId;
         row = NONE;
+        spared = true;
         signedPrice = Long.MAX_VALUE;
         openOrders.selectReduceOnly(account, side.instrument.id(), selection.of(compare));
         selection.close();
@@ -48,8 +56,10 @@ final class FurthestReduceOnly {
 
     private boolean compare(Order order) {
         long price = side.signed(order.price());
-        if (isFurther(lastSignedPrice, lastOrderId, price, order.id())
-                && isFurther(price, order.id(), signedPrice, orderId)) {
+        boolean isSpared = goesLast.test(order);
+        if ((isSpared == lastSpared ? isFurther(lastSignedPrice, lastOrderId, price, order.id()) : isSpared)
+                && (isSpared == spared ? isFurther(price, order.id(), signedPrice, orderId) : spared)) {
+            spared = isSpared;
             row = order.row();
             signedPrice = price;
             orderId = order.id();

@@ -155,7 +155,9 @@ final class FixRequests {
             }
         }
         require(
-                order.waits() || !rulesOut(0, 0) || (reached && (order.wasAStop || order.id < venue.versionChangedAt)),
+                order.waits()
+                        || !rulesOut(0, 0)
+                        || (reached && (order.releasedAt != 0 || order.id < venue.versionChangedAt)),
                 RejectReason.InvalidField);
     }
 

@@ -79,7 +79,7 @@ final class OpenOrders {
     /** For a released order that has passed its checks. */
     void activate(Order order) {
         venue.memory.apply(venue.memory.accepting(order));
-        order.wasAStop = true;
+        order.releasedAt = venue.sequence;
         order.stage = Order.Stage.ACTIVE;
         order.reserve();
         venue.memory.recount(order.position);

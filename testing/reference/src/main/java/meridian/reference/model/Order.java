@@ -22,8 +22,8 @@ final class Order {
 
     final long id;
 
-    /** Whether it has waited, and been released. */
-    boolean wasAStop;
+    /** The record that released it, or 0 if none has. */
+    long releasedAt;
 
     final Account account;
     final Instrument instrument;

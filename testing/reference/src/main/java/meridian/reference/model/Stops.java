@@ -59,7 +59,7 @@ final class Stops {
         openOrders.stopWaiting(order);
         Way way = new Way(order);
         if (venue.version >= 5 && order.reduceOnly) {
-            way.clearOfReduceOnlyBeyond(order.position.opposite(order.side));
+            way.clearOfReduceOnlyBeyond(order.position.opposite(order.side), venue.versionChangedAt);
             if (isObstructed(order)) {
                 venue.count(order.mayRest() ? Case.WAY_MADE_FOR_RESTING_STOP : Case.WAY_MADE_FOR_IMMEDIATE_STOP);
                 way.clearOfPlainOrders();
@@ -127,7 +127,7 @@ final class Stops {
         if (order.mayRest() && reducing + order.open > most) {
             venue.count(Case.RELEASED_ORDER_DISPLACES_OTHERS);
             if (venue.version >= 5) {
-                way.clearOfReduceOnlyBeyond(most);
+                way.clearOfReduceOnlyBeyond(most, venue.versionChangedAt);
             } else {
                 cancelling.cancelEach(
                         order.account.reduceOnlyOrders(order.instrument, order.side), CancelReason.ReduceOnly);

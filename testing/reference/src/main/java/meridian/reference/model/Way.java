@@ -1,6 +1,7 @@
 package meridian.reference.model;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import meridian.protocol.sbe.CancelReason;
 
@@ -26,8 +27,10 @@ final class Way {
         lookedAt = first.size();
     }
 
-    void clearOfReduceOnlyBeyond(long most) {
-        for (Order other : order.account.reduceOnlyFurthestFirst(order.instrument, order.side)) {
+    void clearOfReduceOnlyBeyond(long most, long versionChangedAt) {
+        List<Order> others = new ArrayList<>(order.account.reduceOnlyFurthestFirst(order.instrument, order.side));
+        others.sort(Comparator.comparing(other -> other.releasedAt > versionChangedAt));
+        for (Order other : others) {
             if (order.position.reducing(order.side) + order.open > most && !displaced.contains(other)) {
                 displace(other);
             }
