@@ -419,6 +419,10 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
+- [KL5](bugs/KL5-a-second-logon-forgets-a-clock-set-back.md) A second Logon forgets a clock that was set back
+- [KM2](bugs/KM2-a-dead-backup-blocks-the-finalisation.md) A dead backup blocks the finalisation
+- [KM3](bugs/KM3-a-corrected-id-is-refused.md) A corrected node ID is refused
+- [KR2](bugs/KR2-a-refused-stop-cancels-its-partner.md) A stop that is refused still cancels its partner
 - [LT1](bugs/LT1-slow-links-starve-an-overloaded-venue.md) Slow links to the replicas leave an overloaded venue half idle
 - [O36](bugs/O36-a-full-link-that-drops-packets.md) A full link to the clients that drops packets makes outcomes late
 - [P11](bugs/P11-no-leader-just-after-an-admission.md) When the leader died just as a newcomer was admitted, the other three once elected nobody until it came back
@@ -460,6 +464,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [K31](bugs/K31-a-late-role-overfills-its-ring.md) A burst closed a role in both its replicas when their threads were 50 ms late
 - [K37](bugs/K37-pauses-of-the-whole-venue.md) Several things pause the whole venue, and sessions never return to a restarted front end
 - [KC1](bugs/KC1-one-wild-clock-expired-orders.md) One wild clock at a restart expired orders hours early
+- [KL2](bugs/KL2-a-second-loss-hides-the-first.md) A second loss hid the first from a recovery program
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
 - [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
 - [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
@@ -552,6 +557,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [CM13](bugs/CM13-a-standbys-snapshot-satisfied-snapshot.md) A standby's snapshot satisfied `snapshot`
 - [CM14](bugs/CM14-a-backup-kept-its-link-to-a-revoked-key.md) A running backup kept its link to a revoked key
 - [CM15](bugs/CM15-a-draft-that-could-not-be-deleted-halted-a-replica.md) A draft that could not be deleted halted its replica
+- [CM16](bugs/CM16-a-promotion-that-had-succeeded-was-called-unfinished.md) A promotion that had succeeded was called unfinished
 - [CO1](bugs/CO1-a-post-only-order-took-in-an-auction.md) A post-only order took in an auction
 - [CO2](bugs/CO2-a-buy-by-amount-overspent.md) A buy by amount overspent against icebergs
 - [CO3](bugs/CO3-fills-used-up-the-room-for-withdrawals.md) Fills used up the room for withdrawals
@@ -637,6 +643,12 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [KC2](bugs/KC2-a-rollback-refused-every-tag.md) After a rollback from version 5, everybody's tagged orders were refused
 - [KC3](bugs/KC3-moving-many-stops-got-some-refused.md) Moving many stops on a WebSocket got half of them, and a cancel behind them, refused
 - [KC4](bugs/KC4-waiting-reads-held-up-others.md) While the history lagged, four reads of new candles held up other public reads
+- [KL1](bugs/KL1-a-kill-switch-that-hangs-up-cancels-nothing.md) A kill switch that hung up cancelled nothing
+- [KL3](bugs/KL3-whole-seconds-pass-for-a-clock-set-back.md) Whole seconds passed for a clock that was set back
+- [KL4](bugs/KL4-the-notice-stalls-a-chunked-resend.md) The notice of a loss stalled a resend in chunks
+- [KM1](bugs/KM1-an-upgrade-waited-for-dead-snapshotters.md) `upgrade` waited for the snapshotters that it should start
+- [KR3](bugs/KR3-a-near-order-got-a-stop-loss-cancelled.md) A small order near the market got one stop-loss cancelled by another
+- [KR4](bugs/KR4-one-high-session-id-filled-the-venue.md) One high session ID filled the venue
 - [L4](bugs/L4-a-steady-session-is-shed-first.md) In an overload the busiest session was shed first, however steady it was
 - [L6](bugs/L6-a-seed-keeps-its-schedule.md) Chaos changed every seed's schedule after two seeds had failed
 - [L8](bugs/L8-the-simulations-two-seconds.md) The simulation's two seconds excused rejections, floods and a replica's return
