@@ -14,8 +14,10 @@ The command promotes one sequencer first, and then asks all. The logs show that 
 
 ## Fix
 
-A refusal no longer fails the command if a sequencer of the site leads in the promotion's timeline. The command still waits until that timeline's first record is committed.
+After a refusal, the command waits briefly for a leader in the promotion's timeline, and otherwise asks once more. It still waits until that timeline's first record is committed.
+
+A first fix looked for that leader only once. The next full build failed in the same way, with two sequencers that had fetched the leader's checkpoint in the middle of the request.
 
 ## Test
 
-`TroubledPromotionTest.aSequencerThatSleptThroughAMoveTakesPartInAPromotion` failed by this. No test forces the race, which lasts only until the second sequencer has fetched the leader's checkpoint.
+`TroubledPromotionTest.aSequencerThatSleptThroughAMoveTakesPartInAPromotion` and `aSiteThatHasTheLeadButNotTheWitnessesTakesOverAndLosesNothing` each failed by this. No test forces the race, which lasts only until the second sequencer has fetched the leader's checkpoint.

@@ -163,12 +163,23 @@ public final class PromoteCommand extends ClusterCommand {
             askAMajority("promote", parametersOf(promotion), UNFINISHED);
         } catch (OperatorException refused) {
             // The others refuse if they have already elected the first, and then get the promotion from it.
-            List<NodeStatus> sequencers = cluster.statuses(site.nodes(NodeRole.SEQUENCER));
-            if (!leadsIn(Timelines.nameOf(promotion.timelineId()), sequencers)) {
-                throw refused;
+            if (!soonHasALeader(Timelines.nameOf(promotion.timelineId()))) {
+                askAMajority("promote", parametersOf(promotion), UNFINISHED);
             }
         }
         return promotion;
+    }
+
+    /** A sequencer's status may lag behind its election. */
+    private boolean soonHasALeader(String timeline) {
+        long startNanos = System.nanoTime();
+        while (!leadsIn(timeline, cluster.statuses(site.nodes(NodeRole.SEQUENCER)))) {
+            if (System.nanoTime() - startNanos > FOR_THE_REST.toNanos()) {
+                return false;
+            }
+            Await.pause(Duration.ofMillis(100));
+        }
+        return true;
     }
 
     private Map<String, String> parametersOf(Promotion promotion) {
