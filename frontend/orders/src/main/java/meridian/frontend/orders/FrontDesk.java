@@ -268,9 +268,10 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
 
     private void visit(Connection connection) {
         boolean unavailable = health.venueUnavailable() || (connection.accepted() && intake.isClosedTo(connection));
-        connection.visit(connections.nowNanos(), unavailable, askOthers);
-        connection.reportHalt(replicas.haltedAt());
         Drain draining = sendingAway();
+        Notice advice = draining == null ? null : draining.adviceTo(connection, connections.nowNanos());
+        connection.visit(connections.nowNanos(), unavailable, advice != null ? advice : askOthers);
+        connection.reportHalt(replicas.haltedAt());
         if (draining != null) {
             draining.visit(connection, connections.nowNanos());
         }
@@ -337,7 +338,8 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     /** For any thread. The result completes when every client has gone. */
     synchronized CompletableFuture<Void> drain(long spreadNanos) {
         if (drain == null) {
-            drain = new Drain(STOPPING, node.clock().nanoTime(), spreadNanos, SETTLING_NANOS);
+            drain = new Drain(STOPPING, node.clock().nanoTime(), spreadNanos, SETTLING_NANOS)
+                    .givingNotice(connections.areEncrypted());
         }
         return drain.finished();
     }

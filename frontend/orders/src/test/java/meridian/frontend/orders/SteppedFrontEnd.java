@@ -7,6 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.ReplicaPair;
 import meridian.platform.NodeConfig;
@@ -61,6 +63,15 @@ final class SteppedFrontEnd extends SteppedNode {
 
     Sessions sessions() {
         return desks.keySet().iterator().next().sessions();
+    }
+
+    Future<Void> drain(long spreadNanos) {
+        return CompletableFuture.allOf(
+                desks.keySet().stream().map(desk -> desk.drain(spreadNanos)).toArray(CompletableFuture<?>[]::new));
+    }
+
+    void stopDraining() {
+        desks.keySet().forEach(FrontDesk::stopDraining);
     }
 
     void kill() {
