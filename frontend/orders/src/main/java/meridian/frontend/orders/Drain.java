@@ -9,10 +9,13 @@ final class Drain {
     private static final Notice FIND_ANOTHER =
             new Notice(Notice.Code.ASK_OTHERS, 0, "this front end is about to be stopped; find another");
 
-    /** Later clients get longer, since their handshakes queue behind the earlier ones'. */
-    private static final long FIRST_NOTICE_NANOS = TimeUnit.SECONDS.toNanos(5);
+    /** Once nobody has left for this long, the rest are taken not to be looking. */
+    private static final long LULL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private static final long LAST_NOTICE_NANOS = TimeUnit.SECONDS.toNanos(15);
+    private static final long LONGEST_NOTICE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+    /** Those who are left after a notice wait for their handshakes, so they go this many times further apart. */
+    private static final int SPREAD_AFTER_NOTICE = 4;
 
     private final Notice farewell;
     private final long startNanos;
@@ -20,6 +23,10 @@ final class Drain {
     private final long settlingNanos;
     private final CompletableFuture<Void> finished = new CompletableFuture<>();
     private boolean givesNotice;
+    /** From the start. It grows for as long as clients keep leaving. */
+    private long noticeNanos;
+
+    private int sessionsLeft = Integer.MAX_VALUE;
 
     Drain(Notice farewell, long startNanos, long spreadNanos, long settlingNanos) {
         this.farewell = farewell;
@@ -31,12 +38,26 @@ final class Drain {
     /** For a move that costs a handshake: each client is first told to find another front end, and is served while it does. */
     Drain givingNotice(boolean gives) {
         givesNotice = gives;
+        noticeNanos = gives ? spreadNanos + LULL_NANOS : 0;
         return this;
     }
 
     /** Null unless this client should be looking for another front end. */
     Notice adviceTo(Connection connection, long nowNanos) {
-        return givesNotice && sinceTurnNanos(connection, nowNanos) >= 0 ? FIND_ANOTHER : null;
+        return givesNotice && nowNanos - startNanos >= turnNanos(connection, spreadNanos) ? FIND_ANOTHER : null;
+    }
+
+    void onSessionsLeft(int sessions, long nowNanos) {
+        long elapsedNanos = nowNanos - startNanos;
+        if (givesNotice && sessions < sessionsLeft && elapsedNanos < noticeNanos) {
+            noticeNanos = Math.max(noticeNanos, Math.min(elapsedNanos + LULL_NANOS, LONGEST_NOTICE_NANOS));
+        }
+        sessionsLeft = sessions;
+    }
+
+    /** By then every client's turn to be sent away has come. For any thread. */
+    long longestNanos() {
+        return (givesNotice ? Math.max(spreadNanos + LULL_NANOS, LONGEST_NOTICE_NANOS) : 0) + closingNanos();
     }
 
     CompletableFuture<Void> finished() {
@@ -44,7 +65,10 @@ final class Drain {
     }
 
     void visit(Connection connection, long nowNanos) {
-        long overdueNanos = sinceTurnNanos(connection, nowNanos) - noticeNanos(connection);
+        long dueNanos = connection.session() == null
+                ? turnNanos(connection, spreadNanos)
+                : noticeNanos + turnNanos(connection, closingNanos());
+        long overdueNanos = nowNanos - startNanos - dueNanos;
         if (overdueNanos < 0) {
             return;
         }
@@ -58,18 +82,12 @@ final class Drain {
         }
     }
 
-    private long sinceTurnNanos(Connection connection, long nowNanos) {
-        return nowNanos - startNanos - (long) (turn(connection) * spreadNanos);
+    private long closingNanos() {
+        return givesNotice ? SPREAD_AFTER_NOTICE * spreadNanos : spreadNanos;
     }
 
-    private long noticeNanos(Connection connection) {
-        return givesNotice && connection.session() != null
-                ? FIRST_NOTICE_NANOS + (long) (turn(connection) * (LAST_NOTICE_NANOS - FIRST_NOTICE_NANOS))
-                : 0;
-    }
-
-    /** From 0 to 1. Multiplying by the golden ratio spreads any run of ports evenly. */
-    private static double turn(Connection connection) {
-        return connection.link().remoteAddress().getPort() * 0.6180339887 % 1;
+    /** Multiplying by the golden ratio spreads any run of ports evenly. */
+    private static long turnNanos(Connection connection, long roundNanos) {
+        return (long) (connection.link().remoteAddress().getPort() * 0.6180339887 % 1 * roundNanos);
     }
 }

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import meridian.delivery.ReplicaPair;
 import meridian.platform.Duty;
@@ -184,6 +183,9 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         site.review(nowNanos, sessions.size());
         intake.admission().window().setSpansSites(site.maySpanSites(nowNanos));
         Drain draining = drain;
+        if (draining != null) {
+            draining.onSessionsLeft(sessions.size(), nowNanos);
+        }
         // Once every desk is full they all listen, since an operator must still get in.
         boolean leavesNewcomersToOthers = isFull() && reception.hasFreePlaces();
         if (!replicas.hasStarted() || cutOff || sendingAway() != null || leavesNewcomersToOthers) {
@@ -335,13 +337,13 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
                 : "waiting for the sequence";
     }
 
-    /** For any thread. The result completes when every client has gone. */
-    synchronized CompletableFuture<Void> drain(long spreadNanos) {
+    /** For any thread. */
+    synchronized Drain drain(long spreadNanos) {
         if (drain == null) {
             drain = new Drain(STOPPING, node.clock().nanoTime(), spreadNanos, SETTLING_NANOS)
                     .givingNotice(connections.areEncrypted());
         }
-        return drain.finished();
+        return drain;
     }
 
     /** For any thread. */

@@ -163,10 +163,11 @@ final class Reception {
         }
         long spreadNanos = (long) (Double.parseDouble(parameters.getOrDefault("seconds", "1")) * SECONDS.toNanos(1));
         node.admin().event("drain", 0, "clients are being sent to other front ends");
+        List<Drain> drains = desks.stream().map(desk -> desk.drain(spreadNanos)).toList();
+        long longestNanos = drains.stream().mapToLong(Drain::longestNanos).max().orElse(0);
         try {
-            CompletableFuture.allOf(
-                            desks.stream().map(desk -> desk.drain(spreadNanos)).toArray(CompletableFuture<?>[]::new))
-                    .get(spreadNanos + DRAIN_GRACE_NANOS, NANOSECONDS);
+            CompletableFuture.allOf(drains.stream().map(Drain::finished).toArray(CompletableFuture<?>[]::new))
+                    .get(longestNanos + DRAIN_GRACE_NANOS, NANOSECONDS);
         } catch (TimeoutException unfinished) {
             throw new TimeoutException(
                     "the drain has not finished: a client has not gone, or what clients sent is not yet sequenced,"

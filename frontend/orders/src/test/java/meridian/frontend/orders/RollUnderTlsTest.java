@@ -22,10 +22,7 @@ class RollUnderTlsTest {
 
     @Test
     void nobodyWaitsForAHandshakeWhileEachFrontEndIsReplacedInTurn() {
-        List<LibraryClient> crowd = IntStream.rangeClosed(FIRST_OF_CROWD, LAST_OF_CROWD)
-                .mapToObj(id -> LibraryClient.connecting(venue, id))
-                .toList();
-        venue.runMillis(10_000);
+        List<LibraryClient> crowd = crowd();
         crowd.forEach(client -> client.uplink.handshakeMillis = QUEUE_MILLIS);
 
         for (int number = 1; number <= 3; number++) {
@@ -46,6 +43,27 @@ class RollUnderTlsTest {
             assertThat(venue.count(RecordKind.REQUEST, FIRST_OF_CROWD + index))
                     .isEqualTo(client.outcomes().size());
         }
+    }
+
+    @Test
+    void theNoticeLastsForAsLongAsClientsKeepLeavingButAMinuteAtMost() {
+        List<BareClient> queue = IntStream.range(0, 10)
+                .mapToObj(place -> BareClient.loggedIn(venue, 1, FIRST_OF_CROWD + place, 0))
+                .toList();
+        venue.frontEnd(1).drain(SECONDS.toNanos(1));
+        for (int second = 1; second <= 65; second++) {
+            queue.stream()
+                    .filter(client -> !client.closed)
+                    .forEach(client -> client.send(Soup.packet(Soup.CLIENT_HEARTBEAT)));
+            venue.runMillis(1_000);
+            if (second % 8 == 0 && second < 60) {
+                BareClient next = queue.get(second / 8);
+                assertThat(next.closed).isFalse();
+                next.send(Soup.packet(Soup.LOGOUT_REQUEST));
+            }
+        }
+
+        assertThat(queue).allMatch(client -> client.closed);
     }
 
     @Test
@@ -73,6 +91,14 @@ class RollUnderTlsTest {
 
         assertThat(alice.logins).isOne();
         assertThat(drained).isNotDone();
+    }
+
+    private List<LibraryClient> crowd() {
+        List<LibraryClient> crowd = IntStream.rangeClosed(FIRST_OF_CROWD, LAST_OF_CROWD)
+                .mapToObj(id -> LibraryClient.connecting(venue, id))
+                .toList();
+        venue.runMillis(10_000);
+        return crowd;
     }
 
     private void trade(List<LibraryClient> crowd, int millis) {

@@ -66,8 +66,9 @@ final class SteppedFrontEnd extends SteppedNode {
     }
 
     Future<Void> drain(long spreadNanos) {
-        return CompletableFuture.allOf(
-                desks.keySet().stream().map(desk -> desk.drain(spreadNanos)).toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(desks.keySet().stream()
+                .map(desk -> desk.drain(spreadNanos).finished())
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     void stopDraining() {
