@@ -16,7 +16,10 @@ A start with keys takes about 4 s of processor time, in loading, interpreting an
 ## Fix
 
 None. Loading the JDK's TLS on a further thread was tried, in five alternating pairs of starts on six shared processors. It took 1.67 to 2.22 s against 2.06 to 2.15, and as much processor time. That does not keep the promise on a busy machine, and
-would slow the start without keys, so it was left out. An [archive of classes](../../experiments/class-archive) would remove work, and has not been tried with keys.
+would slow the start without keys, so it was left out.
+
+[Java 25's ahead-of-time cache](../../experiments/class-archive/front-end) was tried too, on the front end of `up --tls`, in three alternating pairs on busy processors. Until its ports opened it used 4.32, 4.96 and 4.90 s of processor time, against 5.42, 5.28 and 5.14.
+The test allows 1 s, so a tenth less does not pay for a training run and 38 MB in each installation.
 
 ## Test
 

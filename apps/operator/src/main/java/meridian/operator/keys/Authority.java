@@ -16,6 +16,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import meridian.operator.OperatorException;
 import meridian.platform.Keys.Identity;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
@@ -25,11 +26,13 @@ import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /** Signs certificates for P-256 keys. Its file holds the authorities that are trusted, and the last of them signs. */
@@ -48,9 +51,29 @@ record Authority(X500Name name, PrivateKey privateKey, Instant now) {
         if (!Files.exists(files.certificate())) {
             return add(files, commonName, now);
         }
-        List<X509CertificateHolder> trusted = KeyFiles.certificates(files.certificate());
-        X509CertificateHolder newest = trusted.get(trusted.size() - 1);
-        return new Authority(newest.getSubject(), KeyFiles.privateKey(files.privateKey()), now);
+        X509CertificateHolder newest = newestOf(files);
+        Authority authority = new Authority(newest.getSubject(), KeyFiles.privateKey(files.privateKey()), now);
+        if (!hasSigned(newest, authority.sign(authority.draft("trial", newKeyPair(), LIFETIME)))) {
+            throw new OperatorException(
+                    files.privateKey() + " is not the key of the newest authority in " + files.certificate()
+                            + "; copy it from where 'meridian keys --new-authority' was run, or run that again if it was interrupted");
+        }
+        return authority;
+    }
+
+    static X509CertificateHolder newestOf(Identity files) throws IOException {
+        return KeyFiles.certificates(files.certificate()).stream()
+                .reduce((older, newer) -> newer)
+                .orElseThrow(() -> new IOException("there is no " + files.certificate()));
+    }
+
+    static boolean hasSigned(X509CertificateHolder authority, X509CertificateHolder certificate) {
+        try {
+            return certificate.getIssuer().equals(authority.getSubject())
+                    && certificate.isSignatureValid(new JcaContentVerifierProviderBuilder().build(authority));
+        } catch (CertException | GeneralSecurityException | OperatorCreationException unreadable) {
+            return false;
+        }
     }
 
     /** Makes an authority, which is trusted beside any others in the file. Its name is unlike theirs. */
@@ -81,10 +104,12 @@ record Authority(X500Name name, PrivateKey privateKey, Instant now) {
         KeyFiles.save(files, pair.getPrivate(), List.of(sign(certificate)));
     }
 
-    /** Whether this authority has signed the certificate for these hosts, and it is not near its end. */
-    boolean stillVouchesFor(Identity files, String... hosts) throws IOException {
+    /** Whether the newest of the authorities has signed the certificate for these hosts, and it is not near its end. */
+    static boolean stillVouchesFor(Identity authorities, Identity files, Instant now, String... hosts)
+            throws IOException {
+        X509CertificateHolder newest = newestOf(authorities);
         return KeyFiles.certificates(files.certificate()).stream()
-                .anyMatch(certificate -> certificate.getIssuer().equals(name)
+                .anyMatch(certificate -> hasSigned(newest, certificate)
                         && certificate.getNotAfter().toInstant().isAfter(now.plus(KeyMaker.RENEWAL))
                         && Objects.equals(
                                 hosts.length == 0 ? null : hostNames(hosts),

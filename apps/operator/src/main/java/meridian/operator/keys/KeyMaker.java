@@ -55,7 +55,7 @@ public final class KeyMaker {
             new TicketSecrets(cluster, keys).useNewest();
             for (NodeConfig node : cluster.nodes()) {
                 String[] hosts = node.hosts().toArray(String[]::new);
-                if (!forNodes.stillVouchesFor(keys.node(node.name()), hosts)) {
+                if (!Authority.stillVouchesFor(keys.nodeAuthority(), keys.node(node.name()), now, hosts)) {
                     forNodes.issue(keys.node(node.name()), node.name(), hosts);
                     made++;
                 }
@@ -63,7 +63,7 @@ public final class KeyMaker {
             Set<String> allOperators = operatorsOf(keys);
             allOperators.addAll(operators);
             for (String operator : allOperators) {
-                if (!forOperators.stillVouchesFor(keys.operator(operator))) {
+                if (!Authority.stillVouchesFor(keys.operatorAuthority(), keys.operator(operator), now)) {
                     forOperators.issue(keys.operator(operator), operator);
                     made++;
                 }
@@ -116,12 +116,10 @@ public final class KeyMaker {
 
     private static X509CertificateHolder newestSignerOf(List<Identity> holders, Identity authorities)
             throws IOException {
-        X509CertificateHolder newest = KeyFiles.certificates(authorities.certificate()).stream()
-                .reduce((older, newer) -> newer)
-                .orElseThrow(() -> new IOException("there is no " + authorities.certificate()));
+        X509CertificateHolder newest = Authority.newestOf(authorities);
         for (Identity holder : holders) {
             if (KeyFiles.certificates(holder.certificate()).stream()
-                    .anyMatch(certificate -> !certificate.getIssuer().equals(newest.getSubject()))) {
+                    .anyMatch(certificate -> !Authority.hasSigned(newest, certificate))) {
                 throw new OperatorException(holder.certificate()
                         + " is signed by the old authority; run 'meridian keys', and copy the keys to their machines");
             }

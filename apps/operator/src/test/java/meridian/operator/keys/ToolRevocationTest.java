@@ -56,6 +56,35 @@ class ToolRevocationTest implements LinkHandler {
         }
     }
 
+    @Test
+    void aWebServerFollowsTheAuthoritiesAndLeavesAKeyOfARetiredOne(@TempDir Path directory) {
+        ClusterConfig cluster = new ClusterLayout(directory)
+                .nodes(NodeRole.RELAY, 1)
+                .nodes(NodeRole.MATCHING, 1)
+                .withKeys()
+                .build();
+        KeyMaker.makeMissing(cluster, List.of());
+        InetSocketAddress oldPort = cluster.node("relay-1").orElseThrow().peerAddress();
+        InetSocketAddress newPort = cluster.node("matching-1").orElseThrow().peerAddress();
+        try (Network thief = new NettyNetwork(ClusterTls.forNode(cluster, "relay-1"));
+                Network web = new NettyNetwork(ClusterTls.forClient(cluster))) {
+            thief.listen(oldPort, Wire.SOUP, this);
+            web.connect(oldPort, Wire.SOUP, this);
+            pollUntil(() -> opened == 2, thief, web);
+
+            KeyMaker.addAuthorities(cluster);
+            KeyMaker.makeMissing(cluster, List.of());
+            KeyMaker.retireOldAuthorities(cluster);
+            pollUntil(() -> closed, thief, web);
+
+            try (Network renewed = new NettyNetwork(ClusterTls.forNode(cluster, "matching-1"))) {
+                renewed.listen(newPort, Wire.SOUP, this);
+                web.connect(newPort, Wire.SOUP, this);
+                pollUntil(() -> opened == 4, renewed, web);
+            }
+        }
+    }
+
     private static void pollUntil(BooleanSupplier done, Network... networks) {
         Await.until("the link", Duration.ofMinutes(1), () -> {
             Stream.of(networks).forEach(network -> network.poll(0));

@@ -43,6 +43,7 @@ record KeyRing(
         }
         Optional<X509Certificate> signer = nodes.stream()
                 .filter(authority -> authority.getSubjectX500Principal().equals(own.getIssuerX500Principal()))
+                .filter(authority -> hasSigned(authority, own))
                 .findFirst();
         SslContextBuilder connecting = SslContextBuilder.forClient()
                 .endpointIdentificationAlgorithm("HTTPS")
@@ -76,8 +77,17 @@ record KeyRing(
                         authority -> authority.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()));
     }
 
-    private static List<X509Certificate> authorities(Path file) {
+    static List<X509Certificate> authorities(Path file) {
         return Pem.certificates(ClusterTls.readable(file));
+    }
+
+    private static boolean hasSigned(X509Certificate authority, X509Certificate certificate) {
+        try {
+            certificate.verify(authority.getPublicKey());
+            return true;
+        } catch (GeneralSecurityException e) {
+            return false;
+        }
     }
 
     /** The two files are copied one after the other, so for a moment one of them is old. */

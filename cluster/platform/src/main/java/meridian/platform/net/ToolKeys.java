@@ -8,6 +8,7 @@ import java.math.BigInteger;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import meridian.platform.Keys;
@@ -15,17 +16,22 @@ import meridian.platform.config.ConfigException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Whom the venue's own clients trust, such as its commands and the web server. Like a node, they follow the list of revoked keys. */
+/** Whom the venue's own clients trust, such as its commands and the web server. Like a node, they follow the authorities and the list of revoked keys. */
 final class ToolKeys implements Supplier<Trust> {
     private static final Logger LOG = LoggerFactory.getLogger(ToolKeys.class);
     private static final long READ_EVERY_NANOS = MILLISECONDS.toNanos(500);
 
-    private record ToolTrust(SslContext connecting, Set<BigInteger> revoked) implements Trust {
+    private record ToolTrust(SslContext connecting, List<X509Certificate> authorities, Set<BigInteger> revoked)
+            implements Trust {
         @Override
         public void requireUnrevoked(X509Certificate server) throws CertificateException {
             if (revoked.contains(server.getSerialNumber())) {
                 throw new CertificateException(
                         "the key of " + server.getSubjectX500Principal().getName() + " is revoked");
+            }
+            if (!KeyRing.isFrom(authorities, server)) {
+                throw new CertificateException(
+                        "the key of " + server.getSubjectX500Principal().getName() + " is from a retired authority");
             }
         }
     }
@@ -41,14 +47,13 @@ final class ToolKeys implements Supplier<Trust> {
 
     ToolKeys(Keys keys) {
         this.keys = keys;
-        Tls authority = Tls.trusting(
-                ClusterTls.readable(keys.nodeAuthority().certificate()).toPath());
+        List<X509Certificate> authorities = readAuthorities();
         try {
             revoked.addAll(keys.revoked());
         } catch (IOException e) {
             throw new ConfigException("cannot read " + keys.revocations() + " (" + e + "); copy it to this machine");
         }
-        trust = new ToolTrust(authority.trust().connecting(), Set.copyOf(revoked));
+        trust = trusting(authorities);
     }
 
     @Override
@@ -63,14 +68,26 @@ final class ToolKeys implements Supplier<Trust> {
         readNanos = System.nanoTime();
         try {
             if (revoked.addAll(keys.revoked())) {
-                trust = new ToolTrust(trust.connecting(), Set.copyOf(revoked));
+                trust = new ToolTrust(trust.connecting(), trust.authorities(), Set.copyOf(revoked));
+            }
+            List<X509Certificate> authorities = readAuthorities();
+            if (!authorities.equals(trust.authorities())) {
+                trust = trusting(authorities);
             }
             unreadable = false;
-        } catch (IOException e) {
+        } catch (IOException | IllegalArgumentException | ConfigException e) {
             if (!unreadable) {
-                LOG.warn("the earlier list of revoked keys stays in use: {}", e.toString());
+                LOG.warn("the earlier authorities and list of revoked keys stay in use: {}", e.toString());
             }
             unreadable = true;
         }
+    }
+
+    private List<X509Certificate> readAuthorities() {
+        return KeyRing.authorities(keys.nodeAuthority().certificate());
+    }
+
+    private ToolTrust trusting(List<X509Certificate> authorities) {
+        return new ToolTrust(Tls.forClients(Tls.client().trustManager(authorities)), authorities, Set.copyOf(revoked));
     }
 }

@@ -44,8 +44,7 @@ public final class Tls {
 
     /** For a client, which checks the venue's certificate and proves itself with a password. */
     public static Tls trusting(Path nodeAuthorityCertificate) {
-        SslContext connecting =
-                forLinks(client(nodeAuthorityCertificate.toFile()).option(OpenSslContextOption.GROUPS, CLIENTS_GROUPS));
+        SslContext connecting = forClients(client(nodeAuthorityCertificate.toFile()));
         Trust fixed = () -> connecting;
         return new Tls(() -> fixed);
     }
@@ -96,7 +95,15 @@ public final class Tls {
     }
 
     static SslContextBuilder client(File authority) {
-        return SslContextBuilder.forClient().trustManager(authority).endpointIdentificationAlgorithm("HTTPS");
+        return client().trustManager(authority);
+    }
+
+    static SslContextBuilder client() {
+        return SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+    }
+
+    static SslContext forClients(SslContextBuilder builder) {
+        return forLinks(builder.option(OpenSslContextOption.GROUPS, CLIENTS_GROUPS));
     }
 
     /** BoringSSL is several times cheaper, but we ship it for Linux on x86-64 only. */
