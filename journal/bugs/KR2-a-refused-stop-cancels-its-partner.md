@@ -1,6 +1,6 @@
 # KR2: A stop that is refused still cancels its partner
 
-Status: open.
+Status: fixed.
 
 Found by: the outside test of the mended rules, at 67b4c7bc.
 
@@ -10,17 +10,21 @@ A stop-limit was paired with an order to take profit. When it triggered it got `
 
 ## Cause
 
-`StopReleases` cancels the partner before the checks, so that the stop can use what the partner held. The fix of [CR4](CR4-a-refused-stop-cancelled-other-orders.md) covered only the other orders.
+`StopReleases` cancelled the partner before the checks, so that the stop could use what the partner held. The fix of [CR4](CR4-a-refused-stop-cancelled-other-orders.md) covered only the other orders.
 
 ## Fix
 
-None has been built yet, and these two were only reasoned through.
+From cluster version 5, the partner is set aside in `DisplacedOrders` like the other orders, and is cancelled only once the stop has passed every check. The searches that make way pass over it.
+A spot stop takes over the place that its partner kept for a balance, so a full venue refuses no stop that it took before.
 
-- Checking the band before the partner goes would mend this case, but not a refusal for funds or margin.
-- The whole fix sets the partner aside in `DisplacedOrders`, under a new rule. A partner may be waiting or be a spot order, which that class does not handle. It must be left out of the searches that make way, and of the counts of open orders and of memory, and its cancel can remove the holding that the stop has in hand. The reference model and the check of pairs in `testing/outsider` must change with it.
+Checking only the band before the partner goes would have mended the case that was found, but not a refusal for funds or margin.
 
-Until then, place the order to take profit again after a `TriggerRefused`, or leave two reduce-only orders unpaired.
+The outsider's check of pairs now demands that a refused stop's partner stays, where it demanded that it went.
 
 ## Test
 
-`StopsTest.aStopThatIsRefusedLeavesItsPartner` is expected to fail.
+`StopsTest.aStopThatIsRefusedLeavesItsPartner` and the two tests after it fail without the fix. `DifferentialTest` must reach the case under version 5.
+
+## Cost
+
+The release of a paired stop changes the partner's hold three times instead of once.

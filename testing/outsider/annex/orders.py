@@ -123,7 +123,7 @@ class Orders:
         self.expect(order.reached_at, "wrong-trigger", "never reached:", order, response)
         self.record.counts["stops released"] += 1
         order.trigger, order.reached_at, order.price, order.open = 0, 0, response["price"], response["quantity"]
-        self.end_pair(order, dooms=True)
+        self.end_pair(order, dooms=not response["refusal"])
 
     def on_replaced(self, order: Order, response: Message) -> None:
         self.expect(not order.reached_at, "wrong-trigger", "replaced though triggered:", response)

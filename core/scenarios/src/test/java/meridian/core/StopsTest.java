@@ -367,7 +367,6 @@ class StopsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "KR2: the partner goes before the stop is checked", withExceptions = AssertionError.class)
     void aStopThatIsRefusedLeavesItsPartner() {
         long profit = alice.sells(10).reduceOnly().at(110);
         alice.sells(10).reduceOnly().stop(98).pairedWith(profit).at(50);
@@ -377,6 +376,49 @@ class StopsTest {
         alice.hears(
                 "triggered #3: 10 at 50, refusal " + RejectReason.OutsidePriceBand.value(),
                 "cancelled #3: 10 TriggerRefused");
+        bob.buys(10).at(110);
+        assertThat(alice.size()).isZero();
+    }
+
+    @Test
+    void thatPartnerHoldsItsFundsAgainAndCanBePairedAnew() throws IOException {
+        Trader seller = carol.on(SPOT);
+        long profit = seller.sells(1_000).at(110);
+        seller.sells(1_000).stop(95).pairedWith(profit).at(50);
+        send.index(SPOT, 95);
+        seller.has(COINS, 1_000, 1_000);
+        exchange.goOnBesideACopy();
+
+        seller.sells(1_000).stop(94).pairedWith(profit).at(94);
+        send.index(SPOT, 94);
+
+        seller.hears("cancelled #1: 1000 PairedOrder", "triggered #3: 1000 at 94, refusal 0");
+    }
+
+    @Test
+    void aPartnerThatWaitsHasItsOwnTurnAfterTheRefusal() {
+        long first = alice.sells(10).reduceOnly().stop(99).at(50);
+        alice.sells(10).reduceOnly().stop(98).pairedWith(first).at(98);
+
+        send.index(PERPETUAL, 98);
+
+        exchange.expectAsks(PERPETUAL, level(10, 98));
+    }
+
+    @Test
+    void aPartnerIsNotDisplacedASecondTime() {
+        long profit = alice.sells(4).reduceOnly().at(112);
+        alice.sells(3).reduceOnly().at(111);
+        alice.sells(3).at(110);
+        alice.sells(10).reduceOnly().stop(98).pairedWith(profit).at(98);
+
+        send.index(PERPETUAL, 98);
+
+        alice.hears(
+                "cancelled #2: 4 PairedOrder",
+                "cancelled #3: 3 ReduceOnly",
+                "cancelled #4: 3 ReduceOnly",
+                "triggered #5: 10 at 98, refusal 0");
     }
 
     private void moveTrigger(long orderRef, long trigger) {

@@ -1,24 +1,28 @@
 package meridian.core.trading;
 
+import static meridian.core.store.Table.NONE;
+
 import java.util.function.Predicate;
 import meridian.core.state.Logins;
 import meridian.core.state.OpenOrders;
 import meridian.core.state.Order;
+import meridian.core.state.Pairs;
 import meridian.core.state.Selection;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Side;
 
-/** The orders that must go for one that closes a position. They are first set aside, so that risk leaves them out, and they can stay if it refuses that one. */
+/** The orders that must go for a stop, or for one that closes a position. They are first set aside, so that risk leaves them out, and they can stay if it refuses that one. */
 final class DisplacedOrders {
     private static final Predicate<Order> PLAIN = order -> !order.isWaiting() && !order.isReduceOnly();
     private static final Predicate<Order> PLAIN_BID = PLAIN.and(order -> order.side() == Side.Buy);
     private static final Predicate<Order> PLAIN_ASK = PLAIN.and(order -> order.side() == Side.Sell);
-    private static final int MOST = MassCancels.ORDERS_PER_RECORD + OrderEntry.MAX_REDUCE_ONLY;
+    private static final int MOST = MassCancels.ORDERS_PER_RECORD + OrderEntry.MAX_REDUCE_ONLY + 1;
 
     private final Logins logins;
     private final OpenOrders openOrders;
+    private final Pairs pairs;
     private final Risk risk;
     private final Cancels cancels;
     private final Selection selection;
@@ -26,16 +30,30 @@ final class DisplacedOrders {
     private final Ticket other;
     private final int[] rows = new int[MOST];
     private int count;
+    private int partner = NONE;
     private boolean hasReduceOnly;
+    private boolean hasSearched;
 
     DisplacedOrders(State state, Risk risk, Cancels cancels) {
         this.logins = state.logins;
         this.openOrders = state.openOrders;
+        this.pairs = state.pairs;
         this.risk = risk;
         this.cancels = cancels;
         this.selection = new Selection(state);
         this.furthest = new FurthestReduceOnly(state, order -> order.has(state.releasedStops));
         this.other = new Ticket(state);
+    }
+
+    /** Comes before the others. A partner that waits has nothing to set aside. */
+    void addPartnerOf(Order stop) {
+        if (stop.has(pairs)) {
+            int row = pairs.partnerRow(stop);
+            if (!other.order.moveTo(row).isWaiting()) {
+                setAside(row);
+                partner = row;
+            }
+        }
     }
 
     /** Sets aside the plain orders on its side, and returns how many orders it has looked at. */
@@ -60,8 +78,8 @@ final class DisplacedOrders {
     /** Sets aside reduce-only orders, furthest first and released stops last, until no more than that quantity is left of them. */
     void addReduceOnly(Ticket close, long mostLeft) {
         while (close.position.reducing(close.side()) > Math.max(0, mostLeft)) {
-            setAside(hasReduceOnly ? furthest.next(close.account) : furthest.of(close.account, close.side()));
-            hasReduceOnly = true;
+            setAside(hasSearched ? furthest.next(close.account) : furthest.of(close.account, close.side()));
+            hasSearched = true;
         }
     }
 
@@ -71,7 +89,9 @@ final class DisplacedOrders {
 
     /** Gives them back what they had open. */
     void keep() {
+        partner = NONE;
         hasReduceOnly = false;
+        hasSearched = false;
         for (; count > 0; count--) {
             other.pickUp(rows[count - 1]);
             long open = other.order.open();
@@ -83,7 +103,25 @@ final class DisplacedOrders {
     void cancel() {
         int all = count;
         keep();
-        for (int index = 0; index < all; index++) {
+        cancel(0, all);
+    }
+
+    void cancelWithPartnerOf(Ticket stop) {
+        int first = partner == NONE ? 0 : 1;
+        int all = count;
+        keep();
+        cancelPartnerOf(stop);
+        cancel(first, all);
+    }
+
+    void cancelPartnerOf(Ticket stop) {
+        if (cancels.partnerOf(stop.order)) {
+            stop.prepare(stop.side()); // The holding may have gone with it.
+        }
+    }
+
+    private void cancel(int from, int to) {
+        for (int index = from; index < to; index++) {
             cancels.cancel(rows[index], CancelReason.ReduceOnly);
         }
     }
@@ -96,8 +134,11 @@ final class DisplacedOrders {
 
     /** The order is not saved, so only its hold and the exposure change. */
     private void setAside(int row) {
-        other.pickUp(row);
-        rows[count++] = row;
-        risk.setOpen(other, 0);
+        if (row != partner) {
+            other.pickUp(row);
+            rows[count++] = row;
+            hasReduceOnly |= other.order.isReduceOnly();
+            risk.setOpen(other, 0);
+        }
     }
 }

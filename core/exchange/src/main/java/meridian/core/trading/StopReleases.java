@@ -4,6 +4,7 @@ import meridian.core.state.BookSide;
 import meridian.core.state.Footprint;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
+import meridian.core.state.Pairs;
 import meridian.core.state.Position;
 import meridian.core.state.State;
 import meridian.core.state.StopQueues;
@@ -20,6 +21,7 @@ final class StopReleases implements FollowUp {
 
     private final Version version;
     private final Stops stops;
+    private final Pairs pairs;
     private final StopQueues queues;
     private final Footprint footprint;
     private final OrderEntry entry;
@@ -35,6 +37,7 @@ final class StopReleases implements FollowUp {
     StopReleases(State state, OrderEntry entry, Risk risk, Matching matching, Cancels cancels, Responses responses) {
         this.version = state.version;
         this.stops = state.stops;
+        this.pairs = state.pairs;
         this.queues = state.stopQueues;
         this.footprint = state.footprint;
         this.entry = entry;
@@ -61,8 +64,10 @@ final class StopReleases implements FollowUp {
             cancels.cancel(ticket, Responses.UNSOLICITED, whyVoid);
             return WORK_OF_A_RELEASE;
         }
-        if (cancels.partnerOf(order)) {
-            ticket.prepare(ticket.side()); // The holding may have gone with it.
+        if (version.active() >= 5) {
+            displaced.addPartnerOf(order);
+        } else {
+            displaced.cancelPartnerOf(ticket);
         }
         int work = WORK_OF_A_RELEASE;
         if (order.isReduceOnly()) {
@@ -71,7 +76,7 @@ final class StopReleases implements FollowUp {
         }
         RejectReason refusal = check();
         if (refusal == null) {
-            displaced.cancel();
+            displaced.cancelWithPartnerOf(ticket);
             open();
         } else {
             displaced.keep();
@@ -176,6 +181,7 @@ final class StopReleases implements FollowUp {
         if (refusal == null && order.isReduceOnly() && order.mayRest() && !displaced.hasReduceOnly()) {
             refusal = entry.checkRoomToReduce(ticket.account, ticket.instrument());
         }
-        return refusal != null ? refusal : entry.checkMemory(ticket, false);
+        boolean takesPartnersPlace = order.has(pairs) && !ticket.instrument().isPerpetual();
+        return refusal != null || takesPartnersPlace ? refusal : entry.checkMemory(ticket, false);
     }
 }

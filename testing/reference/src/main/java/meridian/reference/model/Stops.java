@@ -55,9 +55,13 @@ final class Stops {
         }
         venue.countIf(!order.queue.reaches(order.queue.present(), order.trigger), Case.RELEASED_AFTER_PRICE_WENT_BACK);
         venue.countIf(order.partner != null, Case.PAIR_ENDED_BY_RELEASE);
-        cancelling.cancelPartnerOf(order);
-        openOrders.stopWaiting(order);
         Way way = new Way(order);
+        if (venue.version >= 5) {
+            way.clearOfPartner();
+        } else {
+            cancelling.cancelPartnerOf(order);
+        }
+        openOrders.stopWaiting(order);
         if (venue.version >= 5 && order.reduceOnly) {
             way.clearOfReduceOnlyBeyond(order.position.opposite(order.side), venue.versionChangedAt);
             if (isObstructed(order)) {
@@ -71,6 +75,7 @@ final class Stops {
         RejectReason refusal = refusal(order);
         way.finish(refusal == null, cancelling);
         venue.countIf(refusal != null && !way.isEmpty(), Case.REFUSED_STOP_DISPLACES_NOTHING);
+        venue.countIf(refusal != null && order.partner != null, Case.REFUSED_STOP_LEAVES_PARTNER);
         outputs.triggered(order, refusal);
         if (refusal != null) {
             cancelling.cancel(order, CancelReason.TriggerRefused);
@@ -142,7 +147,9 @@ final class Stops {
             require(!order.account.blocked, RejectReason.AccountBlocked);
             trading.checkTerms(order);
             openOrders.checkRoomToReduce(order);
-            venue.memory.checkOrder(order);
+            if (order.partner == null || (order.instrument.perpetual && order.partner.waits())) {
+                venue.memory.checkOrder(order);
+            }
             trading.checkRiskAndBook(order);
         });
     }

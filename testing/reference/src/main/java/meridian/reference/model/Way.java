@@ -2,18 +2,28 @@ package meridian.reference.model;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import meridian.protocol.sbe.CancelReason;
 
-/** The way that is made for one reduce-only order (sections 7 and 12). The others count as gone, until it is known whether they must go. */
+/** The way that is made for one stop or reduce-only order (sections 7 and 12). The others count as gone, until it is known whether they must go. */
 final class Way {
     int lookedAt;
 
     private final Order order;
-    private final List<Order> displaced = new ArrayList<>();
+    private final Set<Order> displaced = new LinkedHashSet<>();
+    private Order partner;
 
     Way(Order order) {
         this.order = order;
+    }
+
+    void clearOfPartner() {
+        if (order.partner != null) {
+            partner = order.partner;
+            displace(partner);
+        }
     }
 
     void clearOfPlainOrders() {
@@ -31,7 +41,7 @@ final class Way {
         List<Order> others = new ArrayList<>(order.account.reduceOnlyFurthestFirst(order.instrument, order.side));
         others.sort(Comparator.comparing(other -> other.releasedAt > versionChangedAt));
         for (Order other : others) {
-            if (order.position.reducing(order.side) + order.open > most && !displaced.contains(other)) {
+            if (order.position.reducing(order.side) + order.open > most) {
                 displace(other);
             }
         }
@@ -44,12 +54,16 @@ final class Way {
     void finish(boolean orderHasPassed, Cancelling cancelling) {
         displaced.forEach(Order::reserve);
         if (orderHasPassed) {
-            cancelling.cancelEach(displaced, CancelReason.ReduceOnly);
+            if (displaced.remove(partner)) {
+                cancelling.cancelPartnerOf(order);
+            }
+            cancelling.cancelEach(List.copyOf(displaced), CancelReason.ReduceOnly);
         }
     }
 
     private void displace(Order other) {
-        other.release();
-        displaced.add(other);
+        if (displaced.add(other)) {
+            other.release();
+        }
     }
 }
