@@ -1,6 +1,6 @@
 # VW5: An order that traded in a perpetual's auction has two values
 
-Status: open.
+Status: fixed.
 
 Found by: the outside test of the views of orders and markets.
 
@@ -10,17 +10,19 @@ After 30 fills, `cumExecValue` was 370.507077 in `order/realtime` and 370.50705 
 
 ## Cause
 
-A perpetual's `OrderFilled` does not report its value, so the web server rounds it as matching does. An auction rounds the running total of all accounts' executions instead.
+A perpetual's `OrderFilled` did not report its value, so the web server rounded it as matching does. An auction rounds the running total of all accounts' executions instead.
 
 ## Fix
 
-None has been built, and none can be in the web server. An account's responses say neither that a fill was in an auction nor what others executed before it.
-The history could work the value out into a new column, but the private stream would then disagree with it about the same fill. The cure is a field in `OrderFilled`, under a new cluster version.
+From cluster version 5, `OrderFilled` has the `notional` at which it was settled. The history keeps it in a new column of `fills`, and the web server uses it in every view.
+The web server alone could not have mended it, because an account's responses say neither that a fill was in an auction nor what others executed before it. So fills from before that version keep their estimate.
+
+Sending the field only for auctions would have saved its bytes, but every client would then have to work out all other fills' values for ever.
 
 ## Test
 
-`WebAnswersTest.anAuctionsOrderHasOneValue` is expected to fail.
+`WebAnswersTest.anAuctionsOrderHasOneValue` failed without the fix. Its traders now have IDs that nothing else takes. It had failed with `AlreadyExists` instead when the whole class ran.
 
 ## Cost
 
-None.
+Each `OrderFilled` and each row of `fills` is 8 bytes longer. PostgreSQL may fail one read on each of a running web server's connections when the column is added.

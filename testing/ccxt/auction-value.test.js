@@ -1,10 +1,10 @@
-// An order that has traded in a perpetual's auction must have one value. This is an open bug, VW5.
+// An order that has traded in a perpetual's auction must have one value.
 import assert from 'node:assert/strict';
 import { newTrader, place, play } from './scenes.js';
 import { eventually, meridian, patiently } from './venue.js';
 
 await play(async function anAuctionsOrderHasOneValue() {
-  const [seller, buyer] = [await newTrader(502), await newTrader(503)];
+  const [seller, buyer] = [await newTrader(601), await newTrader(701)];
   const symbol = 'BTC/USD:USD';
   await meridian('auction BTC-PERP --seconds 3600');
   await place(seller, symbol, 'sell', 0.01234567, 60_000.08);

@@ -809,6 +809,7 @@
     <field name="proceeds" id="13" type="int64" sinceVersion="3"/>
     <field name="funding" id="14" type="int64" sinceVersion="3"/>
     <field name="balance" id="15" type="int64" sinceVersion="3"/>
+    <field name="notional" id="16" type="int64" sinceVersion="5"/>
   </sbe:message>
   <sbe:message name="OrderCancelled" id="105">
     <field name="sequence" id="1" type="int64"/>

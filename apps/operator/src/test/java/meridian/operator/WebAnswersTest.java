@@ -43,7 +43,6 @@ class WebAnswersTest {
     }
 
     @Test
-    @ExpectedToFail("VW5: a perpetual's fill does not report what an auction has settled")
     void anAuctionsOrderHasOneValue() throws Exception {
         ccxt.run("auction-value.test.js");
     }

@@ -70,8 +70,12 @@ public sealed interface Response {
             long fee,
             long proceeds,
             long funding,
-            long balance)
-            implements Response {}
+            long balance,
+            long notional)
+            implements Response {
+        /** In place of the notional, in quote atoms, of a fill from before cluster version 5. */
+        public static final long NOT_REPORTED = Long.MIN_VALUE;
+    }
 
     record OrderCancelled(Header header, long orderRef, long quantity, CancelReason reason) implements Response {}
 

@@ -105,7 +105,8 @@ public final class Responses {
                         fields.fee(),
                         fields.proceeds(),
                         fields.funding(),
-                        fields.balance());
+                        fields.balance(),
+                        fields.notional());
             }
             case OrderCancelledDecoder.TEMPLATE_ID -> {
                 var fields = new OrderCancelledDecoder().wrapAndApplyHeader(message, offset, sbe);

@@ -51,6 +51,7 @@ final class Encoder {
     private long executionId;
     private long price;
     private long quantity;
+    private long notional;
 
     // Of its latest fill.
     private int side;
@@ -177,6 +178,7 @@ final class Encoder {
         executionId = next();
         price = next();
         quantity = next();
+        notional = next();
     }
 
     private void traded(long head) {
@@ -217,7 +219,8 @@ final class Encoder {
                 .int64(OrderFilledEncoder.feeEncodingOffset(), fee)
                 .int64(OrderFilledEncoder.proceedsEncodingOffset(), proceeds)
                 .int64(OrderFilledEncoder.fundingEncodingOffset(), funding)
-                .int64(OrderFilledEncoder.balanceEncodingOffset(), balance);
+                .int64(OrderFilledEncoder.balanceEncodingOffset(), balance)
+                .int64(OrderFilledEncoder.notionalEncodingOffset(), notional);
     }
 
     private void cleared(long head) {

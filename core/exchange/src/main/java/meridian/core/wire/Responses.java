@@ -157,6 +157,7 @@ public final class Responses {
     public void executed(Instrument instrument, Execution execution) {
         long head = head(Transcript.EXECUTION, 0, instrument.id(), 0);
         transcript.add(0, head, execution.id(), execution.price(), execution.quantity());
+        transcript.and(execution.notional());
     }
 
     public void filled(Ticket ticket, Execution execution, Liquidity liquidity, FillAmounts amounts) {

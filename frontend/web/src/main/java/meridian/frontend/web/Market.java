@@ -57,9 +57,12 @@ record Market(ReferenceData.Instrument listing, String baseCoin, ReferenceData.A
 
     /**
      * What a fill was settled at, in the units of a price times a quantity. The core keeps only the sum of these for an order, and on a fractional
-     * book they are rounded to atoms. A perpetual's fill does not report it, so there it is rounded as in matching, in the maker's favour.
+     * book they are rounded to atoms. Before cluster version 5 a perpetual's fill does not report it, so it is rounded as in matching, in the maker's favour.
      */
     BigDecimal valueOf(AccountHistory.Fill fill) {
+        if (fill.notional() != null) {
+            return unitsOfValue(fill.notional());
+        }
         if (isSpot()) {
             return unitsOfValue(Math.abs(fill.proceeds()));
         }

@@ -51,7 +51,8 @@ final class OpenOrders {
                 fill.quantity(),
                 fill.openQuantity(),
                 fill.fee(),
-                fill.proceeds());
+                fill.proceeds(),
+                fill.notional() == Response.OrderFilled.NOT_REPORTED ? null : fill.notional());
     }
 
     /** Returns the order that it has changed, or null. */

@@ -29,6 +29,7 @@ import meridian.protocol.sbe.MoveFundsEncoder;
 import meridian.protocol.sbe.OnceEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.OpenSubAccountEncoder;
+import meridian.protocol.sbe.OrderFilledEncoder;
 import meridian.protocol.sbe.OrderQueryEncoder;
 import meridian.protocol.sbe.OrderRenamedEncoder;
 import meridian.protocol.sbe.OrderReportEncoder;
@@ -182,6 +183,8 @@ public final class KnownVersions {
             // Icebergs in auctions.
             .withState("auction.hidden0")
             .withState("auction.hidden1")
+            // What a fill was settled at.
+            .withFields(OrderFilledEncoder.TEMPLATE_ID, OrderFilledEncoder.notionalEncodingOffset())
             // A parent's block.
             .withState("subAccount.blockedWithParent");
 

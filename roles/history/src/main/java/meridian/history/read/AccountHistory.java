@@ -2,6 +2,7 @@ package meridian.history.read;
 
 import java.math.BigDecimal;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.util.ArrayList;
@@ -69,7 +70,10 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
         }
     }
 
-    /** @param order both numbers are 0 if the venue made it */
+    /**
+     * @param order both numbers are 0 if the venue made it
+     * @param notional null for a fill from before cluster version 5
+     */
     public record Fill(
             long sequence,
             long timeNanos,
@@ -83,7 +87,8 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
             long quantity,
             long openQuantity,
             long fee,
-            long proceeds) {}
+            long proceeds,
+            Long notional) {}
 
     /** Instrument and execution are 0 for a transfer. */
     public record Entry(
@@ -344,7 +349,19 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
                 row.getLong("quantity"),
                 row.getLong("open_quantity"),
                 row.getLong("fee"),
-                row.getLong("proceeds"));
+                row.getLong("proceeds"),
+                notional(row));
+    }
+
+    /** In a roll, the history node may not yet have added the column. */
+    private static Long notional(ResultSet row) throws SQLException {
+        ResultSetMetaData columns = row.getMetaData();
+        for (int column = columns.getColumnCount(); column > 0; column--) {
+            if (columns.getColumnLabel(column).equals("notional")) {
+                return row.getObject(column) == null ? null : row.getLong(column);
+            }
+        }
+        return null;
     }
 
     private static OrderState accepted(OrderState.Id id, ResultSet row) throws SQLException {

@@ -13,7 +13,7 @@ public enum Table {
                     + " reduce_only, trigger_price, trigger_kind, trigger_source, tag"),
     FILLS(
             "execution_id, account_id, session_id, order_ref, instrument_id, side, liquidity, price, quantity, open_quantity,"
-                    + " quote_asset_id, proceeds, funding, fee, base_asset_id, base_amount"),
+                    + " quote_asset_id, proceeds, funding, fee, base_asset_id, base_amount, notional"),
     TRANSFERS("kind, from_account_id, to_account_id, asset_id, amount, reference"),
     OPENING_POSITIONS("account_id, instrument_id, size, cost"),
     LIQUIDATIONS("account_id, instrument_id, quantity, penalty, insurance_paid"),

@@ -56,6 +56,11 @@ final class TradeRows {
             row.add(book.baseAssetId())
                     .add((fill.side() == Side.Buy ? fill.quantity() : -fill.quantity()) * book.baseAtoms());
         }
+        if (fill.notional() == OrderFilledDecoder.notionalNullValue()) {
+            row.addNulls(1);
+        } else {
+            row.add(fill.notional());
+        }
         if (fill.liquidity() == Liquidity.Maker) { // Each trade on a book has exactly one.
             batch.candles()
                     .onTrade(

@@ -24,7 +24,7 @@ final class SqliteDatabase implements Database {
     @Override
     public void migrate() throws SQLException {
         DataSource source = source(new SQLiteConfig());
-        Migrations.apply(source, source, "common");
+        Migrations.apply(source, source, "common", "sqlite");
     }
 
     @Override

@@ -15,6 +15,7 @@ import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
+import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
@@ -93,6 +94,7 @@ final class Layouts {
             case SetLimitsDecoder.TEMPLATE_ID -> SetLimitsDecoder.keepsLowerQuantityEncodingOffset();
             case AmendAccountDecoder.TEMPLATE_ID -> AmendAccountDecoder.unchangedEncodingOffset();
             case AmendSessionDecoder.TEMPLATE_ID -> AmendSessionDecoder.unchangedEncodingOffset();
+            case OrderFilledDecoder.TEMPLATE_ID -> OrderFilledDecoder.notionalEncodingOffset();
             case ClearingResumeDecoder.TEMPLATE_ID -> ClearingResumeDecoder.toldOfLossEncodingOffset();
             default -> message.sbeBlockLength();
         };

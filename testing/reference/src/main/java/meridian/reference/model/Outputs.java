@@ -414,6 +414,7 @@ final class Outputs {
                         .price(price)
                         .quantity(quantity)
                         .openQuantity(order.open)
+                        .notional(money.notional())
                         .fee(money.fee())
                         .proceeds(money.proceeds())
                         .funding(money.funding())

@@ -11,7 +11,7 @@ final class Settlement {
 
     record Execution(long price, long quantity, long notional) {}
 
-    record Money(long proceeds, long funding, long fee) {}
+    record Money(long notional, long proceeds, long funding, long fee) {}
 
     Settlement(Venue venue, Outputs outputs, OpenOrders openOrders) {
         this.venue = venue;
@@ -55,7 +55,7 @@ final class Settlement {
         if (order.open == 0 && order.session != null) {
             openOrders.remove(order);
         }
-        Money money = new Money(proceeds, funding, fee);
+        Money money = new Money(notional, proceeds, funding, fee);
         outputs.filled(order, liquidity, execution.price, quantity, money);
         if (order.account.clearingSessionId != 0) {
             outputs.cleared(order, liquidity, execution.price, quantity, money);
