@@ -1,6 +1,6 @@
 # MG3: Deleveraging passed over the account that was first in line
 
-Status: partly fixed. In a wave of liquidations on one book, a later one can still pass over holders that an earlier one did not need.
+Status: fixed.
 
 Found by: the outside test of margin.
 
@@ -16,15 +16,12 @@ A ranking hands holders out to proposals, and never took back what the core had 
 
 The ranking notes each hand-out with its proposal (`HandOuts`). Once the account's count of liquidations has passed that proposal, or a second has gone by, the holder is back in line with what it then has.
 
-A proposal also names those again who are handed out to proposals on their way, in case the book takes those. The core passes over any who have nothing left.
-
-That makes the names grow with the square of the proposals, so it stops when the proposals times their hand-outs pass 256. Beyond that, a whole fix has two forms. Each proposal could wait for the one before it, which is a few hundred liquidations a second where a crash needs tens of thousands, at the fund's cost.
-Or the core could rank, which takes 60 ms for each million positions on the thread that every order waits for. Neither was built.
+From cluster version 5, the core keeps in a line the holders that a proposal was handed and did not use up. Later proposals take those first, however many are on their way. [Journal 780](../780-lines-for-deleveraging.md) has the other designs.
 
 ## Test
 
-`RiskTest.whoeverWasNamedForALiquidationThatTheBookTookIsStillFirstInLine` and `evenWhileThatLiquidationIsOnItsWay` failed without the fix. `howeverManyAreOnTheirWay` shows what is left, and is expected to fail.
+`RiskTest.whoeverWasNamedForALiquidationThatTheBookTookIsStillFirstInLine`, `evenWhileThatLiquidationIsOnItsWay` and `howeverManyAreOnTheirWay` failed without the fix. `DeleveragingLinesTest` has the core's part.
 
 ## Cost
 
-A risk replica goes through its open hand-outs at most every 5 ms, and only while it uses that ranking. A proposal can take up to eight more messages.
+A risk replica goes through its open hand-outs at most every 5 ms, and only while it uses that ranking. `Liquidate` is 12 bytes longer, and the lines take at most about 3 MB.

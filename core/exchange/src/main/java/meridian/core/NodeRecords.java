@@ -87,7 +87,8 @@ final class NodeRecords {
             state.nodes.announce(node, alive, state.venue.nowNanos());
             recentStarts.onAnnouncement(node, alive.incarnation(), state.venue.nowNanos());
             state.footprint.onAnnouncement();
-        } else if (input.isWhole(LiquidateDecoder.TEMPLATE_ID, LiquidateDecoder.BLOCK_LENGTH)) {
+        } else if (input.isWhole(LiquidateDecoder.TEMPLATE_ID, LiquidateDecoder.lineEncodingOffset())) {
+            input.zeroIfAbsent(LiquidateDecoder.lineEncodingOffset(), LiquidateDecoder.BLOCK_LENGTH);
             liquidations.onLiquidate(liquidate);
         } else if (input.isWhole(ProceedDecoder.TEMPLATE_ID, ProceedDecoder.BLOCK_LENGTH)) {
             followUps.onProceed();

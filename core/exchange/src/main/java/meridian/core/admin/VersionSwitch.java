@@ -38,6 +38,7 @@ public final class VersionSwitch {
         if (wanted != version.active()) {
             version.activate(wanted, state.venue.sequence());
             state.releasedStops.clear();
+            state.deleveragingLines.clear();
             state.passing.clearFor(version);
         }
         version.setRollingBack(false);

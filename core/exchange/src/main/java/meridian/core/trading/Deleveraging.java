@@ -1,21 +1,29 @@
 package meridian.core.trading;
 
 import meridian.core.state.Account;
+import meridian.core.state.DeleveragingLines;
 import meridian.core.state.Holders;
 import meridian.core.state.Instrument;
+import meridian.core.state.Instruments;
 import meridian.core.state.Position;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Venue;
 import meridian.core.wire.Feed;
 import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.Side;
 
 /** Closes a position that the book will not take against those who hold the other side. */
 final class Deleveraging {
+    /** In one record. Their orders that it cancels count too. */
+    private static final int MOST_FROM_LINE = 1_000;
+
     private final Venue venue;
     private final Holders holders;
+    private final Instruments instruments;
+    private final DeleveragingLines lines;
     private final Margin margin;
     private final Settlement settlement;
     private final Cancels cancels;
@@ -27,6 +35,8 @@ final class Deleveraging {
     Deleveraging(State state, Margin margin, Settlement settlement, Cancels cancels, Feed feed) {
         this.venue = state.venue;
         this.holders = state.positions.holders;
+        this.instruments = state.instruments;
+        this.lines = state.deleveragingLines;
         this.margin = margin;
         this.settlement = settlement;
         this.cancels = cancels;
@@ -36,13 +46,29 @@ final class Deleveraging {
         this.position = new Position(state.positions);
     }
 
-    void close(Closeout closeout, int[] names) {
+    /** Also for a proposal that was ignored, since those that follow it name others. */
+    void keepInLine(LiquidateDecoder proposal) {
+        if (proposal.line() <= 0 || instruments.find(proposal.instrumentId()) == null) {
+            return;
+        }
+        for (int bits = proposal.joining(); bits != 0; bits &= bits - 1) {
+            int name = proposal.counterparties(Integer.numberOfTrailingZeros(bits));
+            if (counterparty.find(name)
+                    && position.find(name, proposal.instrumentId()).size() != 0) {
+                lines.join(proposal.line(), name);
+            }
+        }
+    }
+
+    void close(Closeout closeout, long line, int[] names) {
         Instrument perpetual = closeout.ticket.instrument();
         Side side = Sides.opposite(closeout.ticket.order.side());
         long concession = closeout.concession();
+        if (takeFromLine(closeout, line, side, concession)) {
+            return;
+        }
         boolean goesOn = false;
         for (int name : names) {
-
             goesOn |= name == Liquidations.LARGEST_HOLDERS;
             if (counterparty.find(name)) {
                 take(closeout, side, concession);
@@ -54,19 +80,35 @@ final class Deleveraging {
         int left = goesOn ? Liquidations.MOST_LARGEST_HOLDERS : 0;
         while (left > 0 && closeout.wantedAt(perpetual.referencePrice()) > 0) {
             counterparty.moveTo(holders.largest(perpetual.id(), -Sides.signed(side, 1), venue.nowNanos()));
-            int ordersBefore = counterparty.openOrders();
-            take(closeout, side, concession);
-            left -= 1 + ordersBefore - counterparty.openOrders();
+            left -= take(closeout, side, concession);
         }
     }
 
-    private void take(Closeout closeout, Side side, long concession) {
+    /** Returns whether the line had all that was wanted. */
+    private boolean takeFromLine(Closeout closeout, long line, Side side, long concession) {
+        Instrument perpetual = closeout.ticket.instrument();
+        for (int left = MOST_FROM_LINE; left > 0 && line > 0 && counterparty.find(lines.firstAccount(line)); ) {
+            left -= take(closeout, side, concession);
+            if (position.opposite(perpetual.side(side)) == 0) {
+                lines.removeFirst(line);
+            }
+            if (closeout.wantedAt(perpetual.referencePrice()) == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns its work, and leaves the counterparty's position in hand. */
+    private int take(Closeout closeout, Side side, long concession) {
+        int ordersBefore = counterparty.openOrders();
         Instrument perpetual = closeout.ticket.instrument();
         long held = position.find(counterparty.id(), perpetual.id()).opposite(perpetual.side(side));
         long quantity = Math.min(held, closeout.wantedAt(perpetual.referencePrice()));
         if (quantity > 0) {
             execute(closeout, side, quantity, affordable(concession, perpetual, quantity));
         }
+        return 1 + ordersBefore - counterparty.openOrders();
     }
 
     private void execute(Closeout closeout, Side side, long quantity, long concession) {

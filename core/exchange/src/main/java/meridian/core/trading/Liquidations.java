@@ -35,6 +35,7 @@ public final class Liquidations {
     /** Or an accomplice could keep an account's orders open for ever, by filling a lot before each record. */
     private static final int RECORDS_PER_CANCEL = 8;
 
+    private static final long NO_LINE = 0;
     private static final int[] ONLY_LARGEST_HOLDERS = {LARGEST_HOLDERS};
 
     private final int[] names = new int[LiquidateDecoder.counterpartiesLength()];
@@ -88,8 +89,9 @@ public final class Liquidations {
             for (int index = 0; index < names.length; index++) {
                 names[index] = proposal.counterparties(index);
             }
-            liquidate(proposal.instrumentId(), names);
+            liquidate(proposal.instrumentId(), proposal.line(), names);
         }
+        deleveraging.keepInLine(proposal);
     }
 
     private void callRoll(int accounts) {
@@ -125,7 +127,7 @@ public final class Liquidations {
                 if (!isBelowMaintenanceOver(2)) {
                     return;
                 }
-                liquidate((short) id, ONLY_LARGEST_HOLDERS);
+                liquidate((short) id, NO_LINE, ONLY_LARGEST_HOLDERS);
                 mostWork -= WORK_OF_STEP;
             }
         }
@@ -144,7 +146,7 @@ public final class Liquidations {
         return exact.equity() < exact.maintenance() / divisor;
     }
 
-    private void liquidate(short instrumentId, int[] counterparties) {
+    private void liquidate(short instrumentId, long line, int[] counterparties) {
         account.countLiquidation();
         state.touched.add(account.id());
         Instrument perpetual = state.instruments.find(instrumentId);
@@ -156,7 +158,7 @@ public final class Liquidations {
         if (cannotWait || noneRemains && !margin.isHealthy(account) && canClose(perpetual)) {
             closeout.begin(account.id(), perpetual, margin.ofPositionsAlone(account.id()));
             Side side = closeout.ticket.order.side();
-            close(perpetual, counterparties);
+            close(perpetual, line, counterparties);
             closed = closeout.ticket.order.filled();
             penalty = closeout.penalty();
             closeout.end();
@@ -199,7 +201,7 @@ public final class Liquidations {
                         state.positions.size(account.id(), perpetual.id()), state.venue.nowNanos());
     }
 
-    private void close(Instrument perpetual, int[] counterparties) {
+    private void close(Instrument perpetual, long line, int[] counterparties) {
         Order order = closeout.ticket.order;
         matching.sweep(closeout.ticket, closeout.wanted);
         if (closeout.wantedAt(perpetual.referencePrice()) == 0) {
@@ -208,7 +210,7 @@ public final class Liquidations {
         // If dust has used up the meetings, the next proposal goes on to the real orders behind it, but not for ever.
         boolean stalled = closeout.ticket.side().crosses(order.price());
         if ((!stalled || account.countStall()) && closeout.isUrgent()) {
-            deleveraging.close(closeout, counterparties);
+            deleveraging.close(closeout, line, counterparties);
         }
     }
 }

@@ -20,6 +20,7 @@ import meridian.protocol.sbe.FixRequestEncoder;
 import meridian.protocol.sbe.FollowedThroughEncoder;
 import meridian.protocol.sbe.InstrumentAmendedEncoder;
 import meridian.protocol.sbe.InstrumentReportEncoder;
+import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.MarginQueryEncoder;
 import meridian.protocol.sbe.MarginReportEncoder;
@@ -185,6 +186,9 @@ public final class KnownVersions {
             .withState("auction.hidden1")
             // What a fill was settled at.
             .withFields(OrderFilledEncoder.TEMPLATE_ID, OrderFilledEncoder.notionalEncodingOffset())
+            // The order of deleveraging.
+            .withFields(LiquidateEncoder.TEMPLATE_ID, LiquidateEncoder.lineEncodingOffset())
+            .withState("holderInLine")
             // A parent's block.
             .withState("subAccount.blockedWithParent");
 

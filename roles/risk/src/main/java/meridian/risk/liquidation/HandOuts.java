@@ -6,8 +6,6 @@ import java.util.concurrent.TimeUnit;
 /** What a {@link Ranking} has handed out to proposals whose results are not known yet. */
 final class HandOuts {
     private static final long SETTLE_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-    /** The names would grow with the square of the proposals, and a crash has thousands of those. */
-    private static final int MOST_NAMED_AGAIN = 256;
 
     // The fields of one entry.
     private static final int ACCOUNT_ID = 0;
@@ -53,16 +51,8 @@ final class HandOuts {
         }
     }
 
-    /** The first place that has been handed out, if so few proposals have so few that each can name them all again. Otherwise it is none. */
-    int firstPlaceIfFew(int none) {
-        int count = end / FIELDS;
-        int proposals = 0;
-        int first = none;
-        for (int at = 0; at < end && proposals * count <= MOST_NAMED_AGAIN; at += FIELDS) {
-            proposals += at == 0 || entries[at + ACCOUNT_ID] != entries[at - FIELDS + ACCOUNT_ID] ? 1 : 0;
-            first = Math.min(first, (int) entries[at + PLACE]);
-        }
-        return proposals * count <= MOST_NAMED_AGAIN ? first : none;
+    boolean isEmpty() {
+        return end == 0;
     }
 
     /** Returns those whose proposal the core has acted on, or must have ignored. */

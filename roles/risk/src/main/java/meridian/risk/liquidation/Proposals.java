@@ -26,20 +26,27 @@ final class Proposals {
 
     /** On no book. */
     void send(int accountId, long liquidationCount) {
-        send(accountId, 0, liquidationCount, nobody);
+        send(accountId, 0, liquidationCount, nobody, null);
     }
 
-    /** Returns how many messages it took. */
-    int send(int accountId, int instrumentId, long liquidationCount, IntArrayList names) {
+    /**
+     * Returns how many messages it took.
+     *
+     * @param ranking that which gave the names, or null
+     */
+    int send(int accountId, int instrumentId, long liquidationCount, IntArrayList names, Ranking ranking) {
         int messages = 0;
         for (int first = 0; first == 0 || first < names.size(); first += Ranking.NAMES_PER_MESSAGE) {
             liquidate
                     .accountId(accountId)
                     .instrumentId((short) instrumentId)
                     .liquidationCount((liquidationCount + messages++) & COUNT_BITS);
+            int joining = 0;
             for (int place = 0; place < Ranking.NAMES_PER_MESSAGE; place++) {
                 liquidate.counterparties(place, first + place < names.size() ? names.getInt(first + place) : 0);
+                joining |= ranking != null && ranking.joinsLine(first + place) ? 1 << place : 0;
             }
+            liquidate.line(ranking == null ? 0 : ranking.line()).joining(joining);
             proposer.propose(message);
         }
         sent.addAndGet(messages);

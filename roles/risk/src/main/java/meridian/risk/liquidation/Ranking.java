@@ -1,6 +1,7 @@
 package meridian.risk.liquidation;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import meridian.protocol.sbe.LiquidateEncoder;
 import org.agrona.collections.IntArrayList;
 
@@ -23,6 +24,7 @@ final class Ranking {
     private int[] accountIds = new int[0];
     private long[] left = new long[0];
     private long[] promised = new long[0];
+    private long[] joinedLine = new long[0];
     private int[] namedIn = new int[0];
     /** Those places, the largest holder first. It is empty until it is needed. */
     private final IntArrayList bySize = new IntArrayList();
@@ -35,6 +37,9 @@ final class Ranking {
     // In each order, none before this has anything left.
     private int firstByScore;
     private int firstBySize;
+
+    private final BitSet joining = new BitSet();
+    private long line;
 
     private int takes;
     /** By the one in hand. */
@@ -83,7 +88,21 @@ final class Ranking {
 
     /** The following takes are for the proposal that has this account and count. */
     void beginProposal(int accountId, long liquidationCount, long nowNanos) {
+        if (handOuts.isEmpty()) {
+            line = ((nowNanos << Short.SIZE) | side.index()) & Long.MAX_VALUE;
+        }
+        joining.clear();
         handOuts.beginProposal(accountId, liquidationCount, nowNanos);
+    }
+
+    /** The book may take a proposal, so the core keeps its holders under this number for those that are sent before its result is known. */
+    long line() {
+        return line;
+    }
+
+    /** Whether the proposal's name at this index is new to the line. */
+    boolean joinsLine(int index) {
+        return joining.get(index);
     }
 
     /** Whether all that its holders had has been handed out, or has moved to accounts that it does not know. */
@@ -108,13 +127,9 @@ final class Ranking {
         takes++;
         handedOut = 0;
         int end = Math.min(holders, firstByScore + MOST_PASSED_OVER);
-        int firstPromised = handOuts.firstPlaceIfFew(holders);
-        for (int place = Math.min(firstByScore, firstPromised); place < end; place++) {
+        for (int place = firstByScore; place < end; place++) {
             placeThrough(place);
             offer(place, size / SMALLEST_SHARE, Math.max(least, most), names);
-            if (place >= firstPromised) {
-                nameAgain(place, size / SMALLEST_SHARE, names);
-            }
             if (areEnough(names, least, fillInOrder)) {
                 return;
             }
@@ -142,14 +157,10 @@ final class Ranking {
             promised[place] += quantity;
             handOuts.add(place, quantity);
             handedOut += quantity;
-            namedIn[place] = takes;
-            names.addInt(accountIds[place]);
-        }
-    }
-
-    /** The book may take the proposal to which it was handed out. If not, the core passes over it. */
-    private void nameAgain(int place, long tooLittle, IntArrayList names) {
-        if (promised[place] > 0 && namedIn[place] != takes && side.heldBy(holdings, accountIds[place]) > tooLittle) {
+            if (quantity > 0 && joinedLine[place] != line) {
+                joinedLine[place] = line;
+                joining.set(names.size());
+            }
             namedIn[place] = takes;
             names.addInt(accountIds[place]);
         }
@@ -161,12 +172,14 @@ final class Ranking {
             accountIds = Arrays.copyOf(accountIds, length);
             left = Arrays.copyOf(left, length);
             promised = Arrays.copyOf(promised, length);
+            joinedLine = Arrays.copyOf(joinedLine, length);
             namedIn = Arrays.copyOf(namedIn, length);
         }
         for (; placed <= place; placed++) {
             accountIds[placed] = ScoredHolders.accountIdOf(unplaced.firstKey());
             left[placed] = unplaced.removeFirst();
             promised[placed] = 0;
+            joinedLine[placed] = 0;
         }
     }
 

@@ -137,10 +137,8 @@ final class Review {
             takers.promise(account, next, likely, nowNanos);
             names.clear();
             long count = holdings.liquidationCount(account.id()) + messages;
-            if (distress.urgent()) {
-                nameCounterparties(next, likely, count);
-            }
-            messages += proposals.send(account.id(), next.instrumentId(), count, names);
+            Ranking ranking = distress.urgent() ? nameCounterparties(next, likely, count) : null;
+            messages += proposals.send(account.id(), next.instrumentId(), count, names, ranking);
             account.onTried(next);
             tried.set(next.instrumentId());
             value += next.value();
@@ -159,7 +157,8 @@ final class Review {
         return (long) Math.ceil(Math.abs(position.size()) * share);
     }
 
-    private void nameCounterparties(Position position, long likely, long liquidationCount) {
+    /** Returns the ranking that it has used, or null. */
+    private Ranking nameCounterparties(Position position, long likely, long liquidationCount) {
         // The core deleverages only below half of maintenance.
         long maintenance = distress.margin().maintenance;
         long size = Math.abs(position.size());
@@ -173,6 +172,7 @@ final class Review {
         if (lastChance && (names.size() < Ranking.MOST_NAMES || distress.outOfDate())) {
             addLargestHolders(position.perpetual().holdersToClose(Long.signum(position.size()) * least));
         }
+        return ranking;
     }
 
     /** Those named may have gone, or be dust. The core finds this many others, as they are by then. */

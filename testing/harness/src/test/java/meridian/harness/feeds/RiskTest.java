@@ -27,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RiskTest {
     private static final int ALICE = 10;
@@ -336,7 +335,6 @@ class RiskTest {
     }
 
     @Test
-    @ExpectedToFail(value = "MG3: so many cannot all be named again", withExceptions = AssertionError.class)
     void howeverManyAreOnTheirWay() {
         venue.openTrader(12, 0, 20 * 11_050);
         for (int id = 100; id < 120; id++) {

@@ -212,7 +212,8 @@ final class Nodes {
         } else if (proposals % 12 == 1) {
             proposal.accountId(-1);
         }
-        service(proposal);
+        service(proposal.line(proposals % 5 == 0 ? proposals % 3 - 1 : market.id)
+                .joining(proposals * 0x9E37_79B9));
     }
 
     private static void setMid(Market market, long price) {

@@ -146,6 +146,9 @@ final class Cancelling {
             List<Session> sessions, boolean wholeAccount, int instrumentId, CancelReason reason, int most) {
         Job job = new Job(sessions, wholeAccount, instrumentId, reason, venue.sequence);
         Account account = sessions.isEmpty() ? null : sessions.get(0).account;
+        if (reason == CancelReason.Liquidation) {
+            mostInRecord = cancelledInRecord + MAX_PER_RECORD;
+        }
         boolean finished =
                 account == null || reason == CancelReason.Liquidation ? workOn(job) : workOn(job, account, most);
         if (!finished && reason != CancelReason.Liquidation) {

@@ -166,7 +166,10 @@ final class Governance {
             throw new IllegalStateException("record " + venue.sequence + " needs cluster version " + clusterVersion
                     + ", which the model lacks");
         }
-        venue.versionChangedAt = clusterVersion == venue.version ? venue.versionChangedAt : venue.sequence;
+        if (clusterVersion != venue.version) {
+            venue.versionChangedAt = venue.sequence;
+            venue.lines.forget();
+        }
         venue.version = clusterVersion;
         venue.memory.onVersion(clusterVersion);
     }

@@ -10,6 +10,7 @@ import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
+import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
@@ -50,6 +51,7 @@ final class Layouts {
                 TimelineStartedDecoder.TEMPLATE_ID,
                 TimelineStartedDecoder.witnessesEncodingOffset(),
                 TimelineStartedDecoder.unmeasuredEncodingOffset());
+        appended(LiquidateDecoder.TEMPLATE_ID, LiquidateDecoder.lineEncodingOffset());
         appended(IndexPriceDecoder.TEMPLATE_ID, IndexPriceDecoder.observedAtEncodingOffset());
         appended(SetWitnessDecoder.TEMPLATE_ID, SetWitnessDecoder.expectedCountEncodingOffset());
         appended(
@@ -95,6 +97,7 @@ final class Layouts {
             case AmendAccountDecoder.TEMPLATE_ID -> AmendAccountDecoder.unchangedEncodingOffset();
             case AmendSessionDecoder.TEMPLATE_ID -> AmendSessionDecoder.unchangedEncodingOffset();
             case OrderFilledDecoder.TEMPLATE_ID -> OrderFilledDecoder.notionalEncodingOffset();
+            case LiquidateDecoder.TEMPLATE_ID -> LiquidateDecoder.lineEncodingOffset();
             case ClearingResumeDecoder.TEMPLATE_ID -> ClearingResumeDecoder.toldOfLossEncodingOffset();
             default -> message.sbeBlockLength();
         };

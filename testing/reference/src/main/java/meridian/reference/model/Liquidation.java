@@ -56,8 +56,9 @@ final class Liquidation {
         } else if (account != null
                 && proposal.liquidationCount() == account.liquidations % COUNT_MODULUS
                 && !account.isHealthy()) {
-            liquidate(account, proposal.instrumentId(), names);
+            liquidate(account, proposal.instrumentId(), proposal.line(), names);
         }
+        venue.lines.afterProposal(venue, proposal);
     }
 
     void onRiskAlive(long seenTime) {
@@ -133,14 +134,14 @@ final class Liquidation {
                         && canClose(account, position.instrument)
                         && account.equity() < account.maintenance() / 2) {
                     venue.count(Case.LIQUIDATION_BY_ROLL_CALL);
-                    liquidate(account, (short) position.instrument.id, List.of(-1));
+                    liquidate(account, (short) position.instrument.id, 0, List.of(-1));
                     liquidations++;
                 }
             }
         }
     }
 
-    private void liquidate(Account account, short instrumentId, List<Integer> names) {
+    private void liquidate(Account account, short instrumentId, long line, List<Integer> names) {
         account.liquidations++;
         Instrument instrument = venue.instruments.get(instrumentId);
         boolean cannotWait =
@@ -157,7 +158,7 @@ final class Liquidation {
         long closed = 0;
         long penalty = 0;
         if (cannotWait || noneRemains && !account.isHealthy() && canClose(account, instrument)) {
-            Order order = close(account, instrument, names);
+            Order order = close(account, instrument, line, names);
             closed = order.filled;
             if (venue.version >= 5 && closed > 0 && order.open > 0) {
                 outputs.remainderOfLiquidation(order);
@@ -207,7 +208,7 @@ final class Liquidation {
     }
 
     /** Steps 2 to 4. Returns the order, whose price is the limit. */
-    private Order close(Account account, Instrument instrument, List<Integer> names) {
+    private Order close(Account account, Instrument instrument, long line, List<Integer> names) {
         Position position = account.position(instrument);
         long room = room(account, position);
         long limit = instrument.clampPrice(instrument.mark() - Long.signum(position.size) * room);
@@ -229,6 +230,7 @@ final class Liquidation {
                 room = room(account, position);
                 venue.countIf(room != before, Case.ROOM_CHANGED_BY_BOOK);
             }
+            deleverageLine(order, line, room);
             for (int name : names) {
                 long wanted = order.open == 0 ? 0 : wanted(order, instrument.mark());
                 Account counterparty = venue.accounts.get(name);
@@ -244,6 +246,26 @@ final class Liquidation {
             }
         }
         return order;
+    }
+
+    private void deleverageLine(Order order, long line, long room) {
+        Side side = Numbers.opposite(order.side);
+        int ordersBefore = venue.openOrders;
+        for (int turns = 0; turns + ordersBefore - venue.openOrders < 1_000; turns++) {
+            long wanted = order.open == 0 ? 0 : wanted(order, order.instrument.mark());
+            Account first = venue.lines.first(line);
+            if (wanted == 0 || first == null) {
+                return;
+            }
+            Position position = first.position(order.instrument);
+            if (position.opposite(side) > 0) {
+                venue.count(Case.DELEVERAGED_FROM_LINE);
+                deleverage(first, order, Math.min(position.opposite(side), wanted), room);
+            }
+            if (position.opposite(side) == 0) {
+                venue.lines.removeFirst(line);
+            }
+        }
     }
 
     private void deleverageLargestHolders(Order order, long room) {

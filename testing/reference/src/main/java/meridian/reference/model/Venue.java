@@ -63,6 +63,8 @@ final class Venue {
 
     long versionChangedAt;
 
+    final Lines lines = new Lines();
+
     boolean isLaterTimeline;
     boolean isTimelineMeasured;
     long timelineStartNanos;
