@@ -1,6 +1,6 @@
 # KC1: One wild clock at a restart expired orders hours early
 
-Status: partly fixed. Until a majority of clocks agrees after a restart, a wild one can have an order with an expiry cancelled at the moment when it would trade.
+Status: partly fixed. Until a majority of clocks agrees after a restart, a wild one can have an order with an expiry cancelled at the moment when it would trade. No fix can exist for that.
 
 Found by: the outside test of the core's second mends.
 
@@ -15,11 +15,25 @@ The fix of [MG1](MG1-the-cancel-timer-slept-through-an-outage.md) moved expiries
 ## Fix
 
 Ticks go by venue time alone. An order that may have expired is only void, until the clocks agree.
-So it is still cancelled if it would trade in those seconds. With two clocks that disagree nobody can tell which is right, and the other choice is a fill after its expiry.
+If it would trade meanwhile, it is cancelled with the reason `VenueRestarted`, so its owner is no longer told that it has expired.
+
+## Why the rest cannot be fixed
+
+Take two venues, each with one sequencer still down and two clocks nine hours apart. In one the outage took seconds, and the later clock is wild. In the other it took nine hours, and the earlier clock went on from the time that its machine had saved at shutdown.
+Each has one wrong clock, and every node sees the same in both. An order with eight hours left is good in the first, and has expired in the second. When another order meets it, the venue can do four things.
+
+| It can | Which breaks |
+|---|---|
+| Execute it | In the second venue, an order trades after its expiry |
+| Pass over it, or take it out of the book for a while | In the first, a worse price trades ahead of a good order |
+| Refuse or hold the incoming order | In both, one wrong clock closes that side of the book, to liquidations too, for as long as the third sequencer is down |
+| Cancel it | In the first, an order ends early |
+
+So one wrong clock changes some outcome, whatever the rule. The cancel is the only one that moves nobody's money and that the owner can undo.
 
 ## Test
 
-`AfterAnOutageTest.noTickCancelsAnOrderOnTheWordOfOneWildClock`, in `core/scenarios`. `norDoesATrade` is expected to fail.
+`AfterAnOutageTest.noTickCancelsAnOrderOnTheWordOfOneWildClock`, in `core/scenarios`. `whatVenueTimeHasMissedCountsTowardsOlderOrdersExpiries` has the reason. `norDoesATrade` is expected to fail.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # U20: A reference that a spreadsheet had changed paid again
 
-Status: partly fixed. A transfer is paid again if a spreadsheet has turned its reference into other text, such as a date.
+Status: partly fixed. A transfer is paid again if a spreadsheet has turned its reference into other text, for instance by working it out as a formula.
 
 Found by: the check of the promises ([journal 300](../300-the-check-of-release-0-3-0.md)).
 
@@ -18,11 +18,18 @@ The core refuses a number with an exponent. Expanding it would not do, since `2.
 
 The core also remembers a long number in its cut form. We did not cut the skeleton itself, since a bank's consecutive references would then look alike. A rising counter never meets a cut form, which is always the smaller number.
 
+From cluster version 5, the core also works out the days as which a spreadsheet can read a text, and remembers their numbers. So `2027-01-08`, `46395`, `1/8/2027` and `8-Jan-27` all look alike. As with any likeness, only a transfer of the same amount to the same account is held up, and a person decides.
+Refusing every reference that looks like a date would have been simpler, but it would stop a program whose references are like `1001-2` at the moment of the upgrade.
+
 ## Test
 
-`TransfersTest.aNumberThatASpreadsheetWroteWithAnExponentIsRefused` and `aLongNumberThatASpreadsheetCutToFifteenDigitsIsRefused` failed without the fix.
+`TransfersTest.aNumberThatASpreadsheetWroteWithAnExponentIsRefused` and `aLongNumberThatASpreadsheetCutToFifteenDigitsIsRefused` failed without the fix, and so did `soIsAReferenceThatASpreadsheetTookForADate`.
 
-## Limit
+## Cost
 
-A reference that has become other digits or words is a new one, and no rule can mend that. A spreadsheet saves `2027-01-08` as `46395`, `1/8/2027` or `08.01.27`, by its locale and the cell's format. The first is also the next number of an honest counter, and the second another operator's 1 August.
-Those send the same bytes, so whatever refuses the repeat refuses a real payment. `TransfersTest.soIsAReferenceThatASpreadsheetTookForADate` is expected to fail.
+A reference that can be a date takes up to four more rows of 96 bytes.
+
+## Why the rest cannot be fixed
+
+A spreadsheet works out `+4711-4700` as `11`, and a text that names a cell as whatever that cell holds. It also drops the seconds of a time, and knows the months of every language. So any text can come back as any other, and the second request has the same bytes as an honest second payment of that amount.
+Whatever refuses all such repeats refuses every second payment of an amount. `TransfersTest.soIsOneThatItTookForAFormula` is expected to fail.

@@ -92,6 +92,7 @@
       <validValue name="Protection" sinceVersion="4">20</validValue>
       <validValue name="TimerExpired" sinceVersion="4">21</validValue>
       <validValue name="Expired" sinceVersion="4">22</validValue>
+      <validValue name="VenueRestarted" sinceVersion="5">23</validValue>
     </enum>
     <enum name="RejectReason" encodingType="uint8">
       <validValue name="UnknownRequest">1</validValue>

@@ -50,7 +50,7 @@ class AfterAnOutageTest {
         long expiresAt = bidsFor(50);
         startHavingMissed(7, 45);
         bob.sells(1).at(99);
-        alice.hears("cancelled #1: 5 Expired", "filled #2: 1 at 99 as Maker, 4 open, fee 0");
+        alice.hears("cancelled #1: 5 VenueRestarted", "filled #2: 1 at 99 as Maker, 4 open, fee 0");
         bidsFor(20);
         exchange.goOnBesideACopy();
         send.send(RecordKind.TICK, 0, 1);
@@ -64,7 +64,7 @@ class AfterAnOutageTest {
         send.advance(SECONDS.toNanos(6));
         bob.sells(1).at(99);
 
-        alice.hears("cancelled #2: 4 Expired", "filled #3: 1 at 99 as Maker, 4 open, fee 0");
+        alice.hears("cancelled #2: 4 VenueRestarted", "filled #3: 1 at 99 as Maker, 4 open, fee 0");
     }
 
     @Test
@@ -89,6 +89,19 @@ class AfterAnOutageTest {
 
         bob.sells(1).at(99);
 
+        alice.hears("filled #1: 1 at 99 as Maker, 4 open, fee 0");
+    }
+
+    @Test
+    void aReplaceIsNotToldThatSuchAnOrderIsUnknown() {
+        bidsFor(8 * 3_600);
+        startHavingMissed(7, 9 * 3_600);
+
+        alice.replaces(1, 5, 98);
+        alice.isRefused(RejectReason.VenueRestarted);
+
+        send.tick();
+        bob.sells(1).at(99);
         alice.hears("filled #1: 1 at 99 as Maker, 4 open, fee 0");
     }
 

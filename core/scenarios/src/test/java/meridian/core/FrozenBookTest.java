@@ -15,6 +15,7 @@ import meridian.protocol.Channel;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -73,6 +74,41 @@ class FrozenBookTest {
 
         assertThat(mallory.size()).isEqualTo(1);
         assertThat(sellerHeard).hasSize(PAIRS + 1).allMatch(fill -> fill.contains("1 at 104"));
+    }
+
+    @Test
+    void anOrderThatHasNoPartInThePriceCanBeCancelled() {
+        long crossing = mallory.buys(5).at(104);
+        long itsPartner = mallory.buys(1).stop(110).pairedWith(crossing).at(110);
+        long away = mallory.buys(2).at(98);
+        long stop = mallory.buys(3).stop(101).at(105);
+        closeTheAuction();
+
+        for (long order : List.of(crossing, itsPartner)) {
+            mallory.cancels(order);
+            mallory.isRefused(RejectReason.InstrumentNotOpen);
+        }
+        mallory.cancels(away);
+        mallory.hears("cancelled #3: 2 Requested");
+        mallory.cancels(stop);
+        mallory.hears("cancelled #4: 3 Requested");
+
+        tickUntilOpen();
+        assertThat(sellerHeard).hasSize(PAIRS + 1).allMatch(fill -> fill.contains("1 at 104"));
+    }
+
+    @Test
+    void anOrderThatExpiresMeanwhileIsNotCalledUnknown() {
+        long expiresAt = send.nowNanos() + SECOND + 1;
+        long bid = mallory.buys(5).extended(terms -> terms.expiresAt(expiresAt)).at(104);
+        closeTheAuction();
+        send.advance(SECOND / 100);
+
+        mallory.replaces(bid, 5, 103);
+
+        mallory.isRefused(RejectReason.InstrumentNotOpen);
+        tickUntilOpen();
+        assertThat(mallory.size()).isEqualTo(1);
     }
 
     @Test

@@ -205,14 +205,36 @@ class TransfersTest {
         alice.has(DOLLARS, 1_210, 0);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "U20: a date's serial number is also an honest reference",
-            withExceptions = AssertionError.class)
-    void soIsAReferenceThatASpreadsheetTookForADate() {
+    @ParameterizedTest
+    @ValueSource(strings = {"46395", "46395.00", "1/8/2027", "08.01.27", "8-Jan-27", "January 8, 2027"})
+    void soIsAReferenceThatASpreadsheetTookForADate(String saved) {
         deposit(50, 0, "2027-01-08");
 
-        deposit(50, 0, "46395");
+        deposit(50, 0, saved);
+
+        alice.has(DOLLARS, 1_050, 0);
+    }
+
+    @Test
+    void soIsTheDateAfterItsNumberButNotAnotherDay() {
+        deposit(50, 46_395, "");
+
+        deposit(50, 0, "2027-01-08");
+        exchange.expectOperator("rejected: SimilarReference 46395");
+
+        deposit(50, 0, "2027-08-01");
+        deposit(60, 0, "2027-01-08");
+        alice.has(DOLLARS, 1_160, 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "U20: what is left of that reference is also an honest one",
+            withExceptions = AssertionError.class)
+    void soIsOneThatItTookForAFormula() {
+        deposit(50, 0, "+4711-4700");
+
+        deposit(50, 0, "11");
 
         alice.has(DOLLARS, 1_050, 0);
     }

@@ -1,6 +1,7 @@
 package meridian.core.admin;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import meridian.core.state.Account;
 import meridian.core.state.Assets;
 import meridian.core.state.Session;
@@ -127,13 +128,17 @@ public final class Treasury {
             return whyUsed(earlier.transfer(), transfer);
         }
         String written = hasText ? text : Long.toString(number);
+        List<String> days = state.version.active() >= 5 ? SpreadsheetDays.of(text, state.venue.nowNanos()) : List.of();
         similarReference = findSimilar(transfer, written);
+        for (int index = 0; index < days.size() && similarReference == 0; index++) {
+            similarReference = findSimilar(transfer, days.get(index));
+        }
         if (similarReference != 0) {
             return RejectReason.SimilarReference;
         }
         String cut = ReferenceText.cutBySpreadsheet(written);
         boolean isCutNew = cut != null && state.similarTransfers.find(transfer, cut) == 0;
-        RejectReason refusal = state.footprint.fitsTransfer((hasText ? 1 : 0) + (isCutNew ? 1 : 0))
+        RejectReason refusal = state.footprint.fitsTransfer((hasText ? 1 : 0) + (isCutNew ? 1 : 0) + days.size())
                 ? carryOut(transfer, reference)
                 : RejectReason.VenueFull;
         if (refusal != null) {
@@ -147,6 +152,7 @@ public final class Treasury {
         if (isCutNew) {
             state.similarTransfers.remember(transfer, cut, reference);
         }
+        days.forEach(day -> state.similarTransfers.remember(transfer, day, reference));
         return null;
     }
 

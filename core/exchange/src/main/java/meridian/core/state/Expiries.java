@@ -40,6 +40,11 @@ public final class Expiries extends OrderAttribute {
         return order.has(this) && ((times.isAnyDue() && times.isDue(of(order))) || mayHaveExpiredUnseen(order));
     }
 
+    /** For an order that {@link #hasExpired}. */
+    public boolean isInDoubt(Order order) {
+        return !times.isDue(of(order));
+    }
+
     private boolean mayHaveExpiredUnseen(Order order) {
         Timelines timelines = state.timelines;
         long behindNanos = timelines.behindNanos();

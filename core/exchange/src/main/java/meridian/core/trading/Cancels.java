@@ -63,11 +63,22 @@ public final class Cancels {
 
     /** For an order that has been picked up. */
     RejectReason onRequest(Ticket ticket, long clientOrderId) {
-        if (!areTakenBy(ticket.instrument())) {
+        if (!areTakenBy(ticket.instrument()) && (version.active() < 5 || mayHaveSetThePrice(ticket))) {
             return RejectReason.InstrumentNotOpen;
         }
         cancel(ticket, clientOrderId, CancelReason.Requested);
         return null;
+    }
+
+    /** Its partner would go with it. */
+    private boolean mayHaveSetThePrice(Ticket ticket) {
+        Order order = ticket.order;
+        return crosses(ticket.side(), order)
+                || (order.has(pairs) && crosses(ticket.side(), selected.order.moveTo(pairs.partnerRow(order))));
+    }
+
+    private static boolean crosses(BookSide side, Order order) {
+        return !order.isWaiting() && side.crosses(order.price());
     }
 
     /** Cancels a session's oldest orders on one book, up to a limit, and returns how many. */

@@ -162,8 +162,9 @@ public final class OrderEntry {
         if (order.isQuote()) {
             return RejectReason.InvalidField;
         }
-        if (voids.whyEnded(order) != null) {
-            return RejectReason.UnknownOrder;
+        CancelReason ended = voids.whyEnded(order);
+        if (ended != null) {
+            return refuseVoid(ticket.instrument(), ended);
         }
         if (order.isWaiting() || trigger != 0) {
             return stops.replace(ticket, clientOrderId, price, total, trigger);
@@ -182,6 +183,14 @@ public final class OrderEntry {
             return amend(ticket, clientOrderId, price, open);
         }
         return null;
+    }
+
+    /** It can yet trade if an auction has counted it, or if the clocks come to agree that it has not expired. */
+    private RejectReason refuseVoid(Instrument book, CancelReason ended) {
+        if (version.active() >= 5 && !book.takesOrders()) {
+            return RejectReason.InstrumentNotOpen;
+        }
+        return ended == CancelReason.VenueRestarted ? RejectReason.VenueRestarted : RejectReason.UnknownOrder;
     }
 
     private void reduce(Ticket ticket, long clientOrderId, long open) {

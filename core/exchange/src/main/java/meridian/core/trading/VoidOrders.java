@@ -33,7 +33,7 @@ final class VoidOrders {
     CancelReason whyEnded(Order order) {
         CancelReason reason;
         if (expiries.hasExpired(order)) {
-            reason = CancelReason.Expired;
+            reason = expiries.isInDoubt(order) ? CancelReason.VenueRestarted : CancelReason.Expired;
         } else if (timers.hasRunOut(order.session())) {
             reason = CancelReason.TimerExpired;
         } else if (order.isQuote() && (protections.hasTripped(order.account()) || version.isRollingBack())) {

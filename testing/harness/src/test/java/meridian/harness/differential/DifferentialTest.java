@@ -67,6 +67,7 @@ class DifferentialTest {
                             .filter(value -> !reached.containsKey(value)
                                     && !RARE.contains(value)
                                     && value != RejectReason.VenueRestarted
+                                    && value != CancelReason.VenueRestarted
                                     && !OF_VERSION_FIVE.contains(value)))
                     .as("what the generator never reached")
                     .isEmpty();
@@ -78,7 +79,9 @@ class DifferentialTest {
         duel(SequenceGenerator.VERSION_FIVE, EnumSet.allOf(Feature.class));
 
         OF_VERSION_FIVE.forEach(value -> System.out.printf("%,13d %s%n", reached.getOrDefault(value, 0L), value));
-        assertThat(reached.keySet()).containsAll(OF_VERSION_FIVE).contains(RejectReason.VenueRestarted);
+        assertThat(reached.keySet())
+                .containsAll(OF_VERSION_FIVE)
+                .contains(RejectReason.VenueRestarted, CancelReason.VenueRestarted);
     }
 
     /** Of all the seeds that fail, it reports the one that does so soonest. */

@@ -38,6 +38,20 @@ final class Custody {
             "-",
             "0x");
 
+    private static final List<String> DATES = List.of(
+            "2027-01-#",
+            "#/1/2027",
+            "1.#.27",
+            "#-jan-99",
+            "February #, 2028",
+            "#-2",
+            "Mar #",
+            "2027-#",
+            "464#",
+            "#/10/10",
+            "1900-1-#",
+            "#-1-");
+
     private final Dice dice;
     private final World world;
     private final Tape tape;
@@ -56,6 +70,10 @@ final class Custody {
         int accountId = dice.pick(world.owners).accountId;
         for (int count = dice.between(1, 6); count > 0; count--) {
             String text = dice.oneIn(4) ? "" : dice.pick(SPELLINGS).replace("#", Long.toString(reference));
+            if (world.newestVersion() >= 5 && reference % 4 == 0) {
+                text = DATES.get((int) ((reference / 4 + count) % DATES.size()))
+                        .replace("#", Long.toString(reference / 4 % 33));
+            }
             send(
                     slip(kind),
                     slip(accountId),

@@ -140,7 +140,7 @@ final class Order {
             return CancelReason.RulesChanged;
         }
         if (expiresAt != 0 && venue.nowNanos > expiryNanos()) {
-            return CancelReason.Expired;
+            return venue.nowNanos > expiresAt ? CancelReason.Expired : CancelReason.VenueRestarted;
         }
         if (session.timerHasRunOut(venue)) {
             return CancelReason.TimerExpired;

@@ -3,6 +3,7 @@ package meridian.reference.model;
 import static meridian.reference.model.Rejection.require;
 
 import java.util.List;
+import java.util.stream.Stream;
 import meridian.protocol.sbe.CancelAccountOrderDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.CancelReason;
@@ -94,6 +95,10 @@ final class OrderChanges {
     private void replace(Session sender, Order order, long price, long total, long trigger) {
         venue.check(!order.isQuote(), RejectReason.InvalidField, Case.REPLACE_OF_QUOTE);
         CancelReason voidReason = order.voidReason(venue);
+        if (venue.version >= 5) {
+            trading.tradable(order.instrument.id);
+            require(voidReason != CancelReason.VenueRestarted, RejectReason.VenueRestarted);
+        }
         venue.check(
                 voidReason == null || voidReason == CancelReason.MarkMoved,
                 RejectReason.UnknownOrder,
@@ -157,7 +162,12 @@ final class OrderChanges {
     }
 
     private Order cancellable(Order order) {
-        checkAllowsCancels(order.instrument);
+        boolean crosses = Stream.of(order, order.partner)
+                .anyMatch(each -> each != null && !each.waits() && each.crossed() != null);
+        if (venue.version < 5 || crosses) {
+            checkAllowsCancels(order.instrument);
+        }
+        venue.countIf(order.instrument.isFrozen(), Case.CANCEL_ON_FROZEN_BOOK);
         return order;
     }
 

@@ -104,7 +104,15 @@ final class Transfers {
         Contents earlier = contentsByReference.get(reference.number());
         require(!contents.equals(earlier), RejectReason.DuplicateReference);
         require(earlier == null, RejectReason.ReferenceConflict);
-        String skeleton = reference.skeleton();
+        checkNotSimilar(reference.skeleton(), contents);
+        for (String day : Days.of(reference, venue)) {
+            venue.count(Case.REFERENCE_READ_AS_A_DATE);
+            checkNotSimilar(day, contents);
+        }
+        venue.memory.check(counts -> count(counts, reference, contents));
+    }
+
+    private void checkNotSimilar(String skeleton, Contents contents) {
         Long similar = referencesByAppearance.get(new Appearance(contents, skeleton));
         long ofSkeleton = new Reference(0, skeleton).number();
         if (similar == null && contents.equals(contentsByReference.get(ofSkeleton))) {
@@ -113,7 +121,6 @@ final class Transfers {
         if (similar != null) {
             throw new Rejection(RejectReason.SimilarReference, similar);
         }
-        venue.memory.check(counts -> count(counts, reference, contents));
     }
 
     private void remember(Reference reference, Contents contents) {
@@ -123,6 +130,8 @@ final class Transfers {
             referencesByAppearance.put(new Appearance(contents, reference.skeleton()), reference.number());
         }
         venue.memory.apply(counts -> count(counts, reference, contents));
+        Days.of(reference, venue)
+                .forEach(day -> referencesByAppearance.put(new Appearance(contents, day), reference.number()));
         if (reference.cutSkeleton() != null) {
             referencesByAppearance.putIfAbsent(new Appearance(contents, reference.cutSkeleton()), reference.number());
         }
@@ -131,6 +140,7 @@ final class Transfers {
     private void count(Memory.Counts counts, Reference reference, Contents contents) {
         counts.transfers++;
         counts.transferTexts += reference.hasText() ? 1 : 0;
+        counts.transferTexts += Days.of(reference, venue).size();
         String cut = reference.cutSkeleton();
         counts.transferTexts +=
                 cut != null && !referencesByAppearance.containsKey(new Appearance(contents, cut)) ? 1 : 0;
