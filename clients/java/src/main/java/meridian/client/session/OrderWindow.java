@@ -15,6 +15,9 @@ final class OrderWindow {
 
     private static final long OVERLOAD_ENDS_NANOS = MILLISECONDS.toNanos(2_000);
 
+    /** A shortened window grows by one part in so many of the time that passes. At a stroke, the whole flood would come back. */
+    private static final int REGROWTH = 8;
+
     private static final long SLOW_NANOS = MILLISECONDS.toNanos(500);
     private static final long GROWTH_NANOS = MILLISECONDS.toNanos(250);
 
@@ -22,17 +25,22 @@ final class OrderWindow {
     private long leastSlowNanos;
 
     private long overloadedNanos;
+    private long regrownNanos;
     private long readingSinceNanos;
     /** No request counts as older than this, once the client's own stalls are left out. */
     private long runningSinceNanos;
 
     OrderWindow(long nowNanos) {
         overloadedNanos = nowNanos - OVERLOAD_ENDS_NANOS;
-        readingSinceNanos = runningSinceNanos = nowNanos;
+        regrownNanos = readingSinceNanos = runningSinceNanos = nowNanos;
     }
 
-    void onOverload(long nowNanos) {
+    /** @param windowNanos 0 unless the desk asks for a shorter window than usual */
+    void onOverload(long windowNanos, long nowNanos) {
         overloadedNanos = nowNanos;
+        if (windowNanos > 0 && windowNanos < IN_OVERLOAD_NANOS) {
+            regrownNanos = nowNanos + (IN_OVERLOAD_NANOS - windowNanos) * REGROWTH;
+        }
     }
 
     /** No desk can see a queue on the way to its clients. After a failover waits get shorter, so those that keep growing are an overload. */
@@ -65,7 +73,7 @@ final class OrderWindow {
     boolean isFull(long oldestMadeNanos, long stallNanos, long nowNanos) {
         long waitedNanos = Math.min(nowNanos - oldestMadeNanos, nowNanos - readingSinceNanos);
         return nowNanos - overloadedNanos < OVERLOAD_ENDS_NANOS
-                ? waitedNanos > IN_OVERLOAD_NANOS
+                ? waitedNanos > IN_OVERLOAD_NANOS - Math.max(0, regrownNanos - nowNanos) / REGROWTH
                 : Math.min(waitedNanos, runningNanos(oldestMadeNanos, nowNanos) - stallNanos) > OrderEntry.WINDOW_NANOS;
     }
 

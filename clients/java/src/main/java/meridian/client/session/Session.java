@@ -120,7 +120,7 @@ public final class Session implements Duty {
 
     /** True only if that holds for every instrument. */
     public boolean hasRoomForCloses() {
-        return unanswered.closes().size() < OrderEntry.CLOSES_IN_WINDOW || hasRoomForOrders();
+        return unanswered.closes().haveRoom() || hasRoomForOrders();
     }
 
     /** Whichever of these applies to this request. Anything but an order always has room. */
@@ -387,7 +387,7 @@ public final class Session implements Duty {
             case LOGGED_IN -> epochToldNanos = nowNanos;
             case TIME -> venueTime.stampedAt(notice.number(), nowNanos);
             case NOT_AUTHORIZED, GONE, IN_THE_FUTURE, PROTOCOL_ERROR, SKIPPED_ID -> fail(notice.text());
-            case OVERLOADED -> window.onOverload(nowNanos);
+            case OVERLOADED -> window.onOverload(MILLISECONDS.toNanos(notice.number()), nowNanos);
             case REPLACED -> onReplaced(nowNanos);
             case MAY_MOVE -> gateways.onMayMove(connection, notice.number() == 1);
             default -> {}

@@ -38,6 +38,9 @@ final class Admission {
     /** By then a client has heard that the desk is overloaded. */
     private static final long WARNING_NANOS = MILLISECONDS.toNanos(250);
 
+    /** With an idle round trip, this is the window that a swamped desk gives its clients. */
+    private static final long SWAMPED_WINDOW_NANOS = MILLISECONDS.toNanos(25);
+
     /** For so long after an overload, clients may still be refusing orders. */
     private static final long HOLDING_BACK_NANOS = MILLISECONDS.toNanos(3_000);
 
@@ -47,6 +50,7 @@ final class Admission {
     private static final long STEADY_RISK_ALLOWANCE_NANOS = MILLISECONDS.toNanos(700);
 
     private final Window window;
+    private final Pace pace;
     private final RiskProgress risk;
     private final Queue<Place> byShare = new PriorityQueue<>(Comparator.comparingDouble(Place::shareOnJoining));
     private final Queue<Place> byAge =
@@ -68,6 +72,7 @@ final class Admission {
 
     Admission(long nowNanos) {
         window = new Window(nowNanos);
+        pace = new Pace(nowNanos);
         risk = new RiskProgress(nowNanos);
         emptyNanos = stalledNanos = nowNanos;
         overloadedNanos = nowNanos - HOLDING_BACK_NANOS;
@@ -119,6 +124,7 @@ final class Admission {
     void poll(long nowNanos, int requestsInBacklogs) {
         unanswered = requestsInBacklogs + window.inFlight();
         window.poll(nowNanos);
+        pace.poll(nowNanos, window, unanswered, overloaded);
         long oldestNanos = byAge.isEmpty() ? 0 : nowNanos - byAge.element().owedSinceNanos();
         // A desk whose requests are older puts up with a longer queue, to which the other desks then yield.
         double haste = window.isStalled()
@@ -158,7 +164,7 @@ final class Admission {
         leastUnanswered = lastedNanos < LASTING_NANOS / 2 ? unanswered : Math.min(leastUnanswered, unanswered);
         boolean lasts = lastedNanos > LASTING_NANOS && unanswered > GROWTH * leastUnanswered;
         long bearableNanos = Math.max(LASTING_NANOS, SHED_NANOS - CYCLES_PER_OUTCOME * window.longCycleNanos());
-        if (!overloaded && unanswered > window.size(lasts ? LASTING_NANOS : bearableNanos)) {
+        if (!overloaded && (isSwamped() || unanswered > window.size(lasts ? LASTING_NANOS : bearableNanos))) {
             overloaded = true;
             overloadedSinceNanos = nowNanos;
         }
@@ -181,6 +187,15 @@ final class Admission {
     /** Whether clients must send less, if all are to be answered in time. It then holds until nobody waits. */
     boolean isOverloaded() {
         return overloaded;
+    }
+
+    /** The usual window of an overload admits more the larger a flood is. In this one it admits too much. */
+    boolean isSwamped() {
+        return pace.nanosFor(unanswered) > URGENT_NANOS;
+    }
+
+    long swampedWindowNanos() {
+        return window.unqueuedTripNanos() + SWAMPED_WINDOW_NANOS;
     }
 
     /** Then the desk has no room to spare, even if nobody waits. */

@@ -1,6 +1,7 @@
 package meridian.frontend.orders;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import meridian.delivery.orders.Standing;
 import meridian.delivery.orders.Waste;
@@ -22,6 +23,7 @@ final class RequestFlow {
     private static final int VISITS_REMEMBERED = 8;
     private static final long WARNED_AFTER_NANOS = MILLISECONDS.toNanos(100);
     private static final long WARNING_INTERVAL_NANOS = MILLISECONDS.toNanos(1_000);
+    private static final long SWAMPED_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
     private static final int MOST_IN_FLIGHT = Miniature.size(4_096, 128);
 
@@ -261,13 +263,18 @@ final class RequestFlow {
 
     /** A rejection would say the same, but only after it had waited in the very queue that must stop growing. */
     private void warnOfOverload(long nowNanos) {
-        if (waiting > 0
-                && nowNanos - warnedNanos >= WARNING_INTERVAL_NANOS
-                && nowNanos - waitingSinceNanos() >= WARNED_AFTER_NANOS
-                && intake.admission().isOverloaded()) {
+        Admission admission = intake.admission();
+        if (waiting == 0 || !admission.isOverloaded()) {
+            return;
+        }
+        boolean swamped = admission.isSwamped();
+        boolean addsToIt =
+                nowNanos - waitingSinceNanos() >= WARNED_AFTER_NANOS || (swamped && waiting > 1 + 2 * usualPerVisit);
+        if (addsToIt && nowNanos - warnedNanos >= (swamped ? SWAMPED_INTERVAL_NANOS : WARNING_INTERVAL_NANOS)) {
             warnedNanos = nowNanos;
             intake.onWarning();
-            connection.tell(Code.OVERLOADED, 0, "more requests are waiting than can be answered in time");
+            long windowMillis = swamped ? NANOSECONDS.toMillis(admission.swampedWindowNanos()) : 0;
+            connection.tell(Code.OVERLOADED, windowMillis, "more requests are waiting than can be answered in time");
         }
     }
 

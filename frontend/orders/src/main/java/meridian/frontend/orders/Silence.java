@@ -47,6 +47,10 @@ final class Silence {
         presentNanos = followsCalm ? Math.min(LONGEST_NANOS, nowNanos - heardNanos) : 0;
     }
 
+    double calmPerNano() {
+        return calmPerNano;
+    }
+
     void onSequenceAdvanced(long nowNanos) {
         advancedNanos = nowNanos;
     }

@@ -65,9 +65,13 @@ final class Window {
         silence = new Silence(nowNanos);
     }
 
-    /** The desk's own cycle is no queue that a smaller window could shorten. */
     int size(long queueNanos) {
-        return Math.max(SMALLEST, INCREMENT + answersIn(Math.max(idleTripNanos(), longCycleNanos) + queueNanos));
+        return Math.max(SMALLEST, INCREMENT + answersIn(unqueuedTripNanos() + queueNanos));
+    }
+
+    /** The desk's own cycle is no queue that a smaller window could shorten. */
+    long unqueuedTripNanos() {
+        return Math.max(idleTripNanos(), longCycleNanos);
     }
 
     long longCycleNanos() {
@@ -80,6 +84,11 @@ final class Window {
 
     int answersIn(long nanos) {
         return (int) (perSecond * nanos / SECOND_NANOS);
+    }
+
+    /** Whether so many requests in that time are more than the venue answers, and clearly more than came in the calm. */
+    boolean isFlood(long requests, long nanos) {
+        return requests > answersIn(nanos) && requests > HEADROOM * silence.calmPerNano() * nanos;
     }
 
     int inFlight() {

@@ -6,7 +6,6 @@ import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The venue carries 20 requests a millisecond. A close that reaches its spot book is rejected with {@code InvalidField}. */
 class ClosingInAnOverloadTest {
@@ -26,9 +25,6 @@ class ClosingInAnOverloadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "X40: a full window has room for only 16 closes on one instrument",
-            withExceptions = AssertionError.class)
     void theBusiestSessionLosesNoSliceOfItsPosition() {
         Crowd crowd = new Crowd(venue, 600);
         LibraryClient busiest = crowd.traders.get(0);

@@ -3,14 +3,34 @@ package meridian.frontend.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A flood takes paths that have not been compiled, so the venue is at first much slower than its desks have measured. */
 class ColdFloodTest {
     @Test
-    @ExpectedToFail(
-            value = "P22: a window is a time, so what it admits does not shrink with the venue's speed",
-            withExceptions = AssertionError.class)
+    void outcomesAreInTimeAtEightTimesAWarmVenuesCapacity() {
+        SteppedVenue venue = new SteppedVenue();
+        Crowd crowd = new Crowd(venue, 600);
+        venue.sequence.recordsPerMilli = 20;
+        crowd.trade(10, 1_000);
+        crowd.trade(160, 4_000);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    /** Its desks assume a seventh of its capacity, and the burst is 400 ms more than it can do at once. */
+    @Test
+    void aBurstOnAnIdleVenueLosesNothing() {
+        SteppedVenue venue = new SteppedVenue();
+        Crowd crowd = new Crowd(venue, 600);
+        venue.sequence.recordsPerMilli = 200;
+        crowd.trade(2, 1_000);
+        crowd.trade(600, 200);
+        crowd.trade(2, 1_000);
+
+        assertThat(crowd.refusals()).isZero();
+    }
+
+    @Test
     void sessionsThatKeepTheirWindowsAreAnsweredInTime() {
         SteppedVenue venue = new SteppedVenue();
         Crowd crowd = new Crowd(venue, 1_500);

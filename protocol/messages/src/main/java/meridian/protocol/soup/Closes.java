@@ -13,10 +13,16 @@ import org.agrona.collections.Int2IntCounterMap;
  * most orders are closes. See {@code journal/775}.
  */
 public final class Closes {
+    /** Closes wait behind their session's other requests, so their room grows with those. It adds a quarter to what the venue owes, at most. */
+    private static final int OTHERS_PER_CLOSE = 4;
+
     /** None until the first close, since most sessions never send one. */
     private Int2IntCounterMap byInstrument;
 
     private int size;
+    private int others;
+    /** Since there was last no close. */
+    private int mostOthers;
 
     /** Both kinds of order begin alike. */
     public static int instrumentId(DirectBuffer close, int offset, int length) {
@@ -25,15 +31,15 @@ public final class Closes {
     }
 
     public boolean haveRoomFor(int instrumentId) {
-        return size < OrderEntry.CLOSES_IN_WINDOW || byInstrument.get(instrumentId) == 0;
+        return haveRoom() || byInstrument.get(instrumentId) == 0;
     }
 
-    /** On all instruments together. */
-    public int size() {
-        return size;
+    /** On any instrument. */
+    public boolean haveRoom() {
+        return size < Math.max(OrderEntry.CLOSES_IN_WINDOW, mostOthers / OTHERS_PER_CLOSE);
     }
 
-    /** Anything but a close is ignored. */
+    /** It must be given every request, of whatever kind. */
     public void add(DirectBuffer request, int offset, int length) {
         count(request, offset, length, 1);
     }
@@ -49,6 +55,9 @@ public final class Closes {
             }
             byInstrument.addAndGet(instrumentId(request, offset, length), change);
             size += change;
+        } else {
+            others += change;
         }
+        mostOthers = size == 0 ? others : Math.max(mostOthers, others);
     }
 }

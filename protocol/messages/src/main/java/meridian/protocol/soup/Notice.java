@@ -29,7 +29,7 @@ public record Notice(Code code, long number, String text) {
         /** The trouble may be this front end's alone, and it cannot find out. Stay connected, and ask the others. */
         ASK_OTHERS,
         AVAILABLE,
-        /** Orders are being shed, so the session's window is short for the next two seconds. */
+        /** The session's window is short for the next two seconds. A number other than 0 shortens it further, to so many milliseconds. */
         OVERLOADED,
         /** Venue time in nanoseconds, once a minute, so that an idle client's estimate cannot drift. */
         TIME,
