@@ -1,6 +1,6 @@
 # KM2: A dead backup blocks the finalisation
 
-Status: open.
+Status: fixed.
 
 Found by: the outside test of the mended commands, at be5c88f5.
 
@@ -14,8 +14,12 @@ The mend of OP3 counts an older tool until its link closes, and the node had not
 
 ## Fix
 
-There is none yet. The mend of OP3 stays, since a backup that stops unnoticed is worse.
+The kernel now ends an older tool's link once its machine has been silent for 10 s, whether or not the link is idle.
 
 ## Test
 
-It has none yet.
+`PeerHandshakeTest.anOlderToolCountsUntilItsMachineDies`.
+
+## Cost
+
+An older backup that leaves its socket full for 10 s loses its link too, and is not counted until it has dialled again.

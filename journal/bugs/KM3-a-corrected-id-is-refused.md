@@ -1,6 +1,6 @@
 # KM3: A corrected node ID is refused
 
-Status: open.
+Status: fixed.
 
 Found by: the outside test of the mended commands, at be5c88f5.
 
@@ -14,8 +14,12 @@ The mend of CM10 writes the ID down at the start, before the venue has accepted 
 
 ## Fix
 
-There is none yet. The mend of CM10 stays, since a voter that silently counts for nothing is worse.
+The ID is written down only when the node is ready, and is a voter or a witness under that ID.
 
 ## Test
 
-`MistypedIdTest` is expected to fail.
+`MistypedIdTest`, for a sequencer and for a matching replica.
+
+## Cost
+
+A matching replica that has never been a witness can be renumbered, which does no harm.

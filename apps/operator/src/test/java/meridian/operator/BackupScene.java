@@ -3,12 +3,16 @@ package meridian.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.DoublePredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -24,11 +28,14 @@ import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.ExampleVenue;
 import meridian.operator.venue.Venue;
+import meridian.platform.config.FreePorts;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 
 /** A small venue with an SQL history, and the means to back it up. */
 abstract class BackupScene extends HistoryScene {
+    final int metricsPort = FreePorts.next();
+
     private final List<AutoCloseable> started = new ArrayList<>();
     private long references;
 
@@ -97,6 +104,19 @@ abstract class BackupScene extends HistoryScene {
     void awaitBackupOfAll(Place place) {
         long head = cluster.venue().presentSequence();
         Await.until("the backup", PATIENCE, () -> Await.unless(endOf(place) >= head, "it ends at " + endOf(place)));
+    }
+
+    void awaitAge(String gauge, DoublePredicate wanted) {
+        Await.until(gauge, PATIENCE, () -> {
+            try (InputStream in = URI.create("http://127.0.0.1:" + metricsPort + "/metrics")
+                    .toURL()
+                    .openStream()) {
+                String age = found("(?m)^" + gauge + " (\\S+)", new String(in.readAllBytes(), StandardCharsets.UTF_8));
+                return Await.unless(wanted.test(Double.parseDouble(age.replace("Inf", "Infinity"))), "it is " + age);
+            } catch (IOException e) {
+                return Await.unless(false, e.toString());
+            }
+        });
     }
 
     /** 0 if that cannot be told. */

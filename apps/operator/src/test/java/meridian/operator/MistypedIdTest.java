@@ -10,22 +10,20 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.config.VoterId;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MistypedIdTest extends HistoryScene {
-    @Test
-    @ExpectedToFail(
-            value = "KM3: a node claims its ID before the venue has accepted that",
-            withExceptions = AssertionError.class)
-    void aDirectoryOfAnEarlierReleaseCanGoBackToItsTrueId() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"matching-1", "sequencer-1"})
+    void aDirectoryOfAnEarlierReleaseCanGoBackToItsTrueId(String name) throws IOException {
         create(new ClusterLayout(home)
                 .nodes(NodeRole.SEQUENCER, 1)
                 .nodes(NodeRole.RELAY, 1)
                 .nodes(NodeRole.MATCHING, 1));
         cluster.form(Set.of());
         cluster.awaitReady(PATIENCE);
-        NodeConfig node = cluster.cluster().node("matching-1");
+        NodeConfig node = cluster.cluster().node(name);
         cluster.process(node.name()).stop();
         Files.delete(node.directory().resolve("node")); // Release 0.4.0 wrote none.
         String file = Files.readString(cluster.clusterFile());
@@ -36,5 +34,13 @@ class MistypedIdTest extends HistoryScene {
         cluster.process(node.name()).stop();
 
         assertThatCode(() -> VoterId.check(node)).doesNotThrowAnyException();
+
+        Files.writeString(cluster.clusterFile(), file);
+        cluster.start(name);
+        cluster.awaitReady(PATIENCE);
+        Await.until(
+                "its claim",
+                PATIENCE,
+                () -> Await.unless(Files.exists(node.directory().resolve("node")), "there is none"));
     }
 }

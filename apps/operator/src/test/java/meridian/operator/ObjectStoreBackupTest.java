@@ -5,29 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.DoublePredicate;
 import meridian.backup.place.Place;
 import meridian.client.Response;
-import meridian.operator.cluster.Await;
 import meridian.operator.venue.ExampleVenue;
-import meridian.platform.config.FreePorts;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(600)
 class ObjectStoreBackupTest extends BackupScene {
     private static final String PLACE = "s3://backups/venue/one";
-
-    private final int metricsPort = FreePorts.next();
 
     @Test
     void aBackupIsLateWhileTheStoreIsDownAndThenCatchesUp() throws IOException {
@@ -101,18 +93,5 @@ class ObjectStoreBackupTest extends BackupScene {
         String log = Files.readString(home.resolve("log"));
         assertThat(status).as(log).isEqualTo(expectedStatus);
         return log;
-    }
-
-    private void awaitAge(String gauge, DoublePredicate wanted) {
-        Await.until(gauge, PATIENCE, () -> {
-            try (InputStream in = URI.create("http://127.0.0.1:" + metricsPort + "/metrics")
-                    .toURL()
-                    .openStream()) {
-                String age = found("(?m)^" + gauge + " (\\S+)", new String(in.readAllBytes(), StandardCharsets.UTF_8));
-                return Await.unless(wanted.test(Double.parseDouble(age.replace("Inf", "Infinity"))), "it is " + age);
-            } catch (IOException e) {
-                return Await.unless(false, e.toString());
-            }
-        });
     }
 }

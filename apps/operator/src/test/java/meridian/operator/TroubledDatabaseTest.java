@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import meridian.history.sql.Database;
 import meridian.history.sql.Sql;
 import meridian.platform.config.DatabaseFile;
@@ -50,6 +51,43 @@ class TroubledDatabaseTest extends HistoryScene {
             postgres.signal("STOP");
             assertThatThrownBy(() -> sql.update("update transfers set reference = ?", moreThanSocketsHold))
                     .isInstanceOf(SQLException.class);
+        }
+    }
+
+    @Test
+    void aCommandDoesNotWaitForALockForEver() throws SQLException {
+        try (Sql holder = connect();
+                Sql reading = impatient.connectToRead();
+                Sql changing = impatient.connectToMaintain()) {
+            holder.update("lock table transfers");
+
+            for (Sql sql : List.of(reading, changing)) {
+                assertThatThrownBy(() -> sql.forEach("select from transfers", row -> {}))
+                        .hasMessageContaining("lock timeout");
+            }
+        }
+    }
+
+    @Test
+    void aCommandWaitsForALongStatementButNotForAFrozenServer() throws Exception {
+        try (Sql sql = impatient.connectToRead()) {
+            assertThat(sql.list("select 1 from pg_sleep(3)", row -> row.getInt(1)))
+                    .containsExactly(1);
+
+            postgres.signal("STOP");
+
+            assertThatThrownBy(() -> sql.forEach("select from transfers", row -> {}))
+                    .isInstanceOf(SQLException.class);
+        }
+    }
+
+    @Test
+    void aFrozenCommandDoesNotKeepTheRoleOut() throws SQLException {
+        try (Sql frozen = impatient.connectToMaintain();
+                Sql role = database.connectToAppend()) {
+            frozen.update("lock table transfers");
+
+            assertThat(role.update("delete from transfers")).isZero();
         }
     }
 

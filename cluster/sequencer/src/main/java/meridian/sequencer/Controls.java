@@ -40,6 +40,10 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
                 () -> TimeUnit.NANOSECONDS.toMillis(
                         consensus.time().venueClock().ownErrorNanos()));
         admin.counter("rebuilds", "How often it has replayed after disagreeing with its peers", applier::rebuilds);
+        admin.gauge(
+                "voter",
+                "1 if this sequencer votes, by its own log",
+                () -> raft.membership().contains(node.config().id()) ? 1 : 0);
         admin.gauge("voters", "How many sequencers vote", () -> memberNames().size());
         admin.gauge(
                 "members_changing",

@@ -16,6 +16,8 @@ import meridian.backup.place.Place;
 import meridian.backup.take.RollCall.Head;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Daemons;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.replica.lineage.Stamp;
 import meridian.stream.block.HistoryEnd;
@@ -228,10 +230,16 @@ public final class Backup {
                 nextSnapshotNanos = startNanos + betweenSnapshots.toNanos();
             }
             files.copyOutput();
-            ages.onFilesAsOf(startNanos);
+            ages.onFilesAsOf(startNanos - overdueNanos());
         } catch (IOException | RuntimeException e) { // Any that got out would end the schedule.
             LOG.warn("snapshots or kept output could not be copied: {}", e.toString());
         }
+    }
+
+    /** Output is filed at every snapshot. A snapshotter that is cut off, or of an abandoned site, answers and has nothing new. */
+    private long overdueNanos() {
+        Duration overdue = progress.outputLag().minusSeconds(cluster.get(Setting.SNAPSHOT_EVERY_S));
+        return cluster.nodes(NodeRole.SNAPSHOTTER).isEmpty() ? 0 : Math.max(0, overdue.toNanos());
     }
 
     /** Made anew after every failure, so that keys which have been renewed are read again. */

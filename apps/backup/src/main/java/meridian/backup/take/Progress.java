@@ -2,10 +2,13 @@ package meridian.backup.take;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import meridian.backup.BackupException;
 import meridian.backup.Contents;
 import meridian.backup.Manifest;
@@ -30,6 +33,10 @@ final class Progress {
     private final List<String> sequencers;
     private final String clusterFile;
     private final List<ChunkName> chunks = new ArrayList<>();
+
+    /** The venue's time at the last record of each part whose output is not known to be stored. */
+    private final NavigableMap<Long, Long> awaitingOutput = new TreeMap<>();
+
     private Optional<Manifest> written = Optional.empty();
     private List<Gap> holes = List.of();
 
@@ -101,11 +108,13 @@ final class Progress {
         }
         landmark = Manifest.NAME;
         lastFound = Optional.empty();
+        awaitingOutput.clear();
         List<Names.Part> usable = new ArrayList<>();
         for (Names.Part part : parts) {
             Optional<Block> last = manifest.lastBlockIn(part, place);
             if (last.isPresent() || part.lastSequence() != sequence) {
                 usable.add(part);
+                awaitingOutput.put(part.lastSequence(), part.timeNanos());
                 landmark = Names.of(part);
                 lastFound = last.isPresent() ? last : lastFound;
             }
@@ -195,6 +204,7 @@ final class Progress {
             sequence = copy.name.lastSequence();
             timeNanos = copy.name.timeNanos();
             digest = copy.digest;
+            awaitingOutput.put(sequence, timeNanos);
             save();
             end = new HistoryEnd(copy.timelines, sequence);
         }
@@ -241,6 +251,15 @@ final class Progress {
                 outputAfter = gap.through();
             }
         }
+        awaitingOutput.headMap(outputThrough, true).clear();
+    }
+
+    /** For how long the stored stream goes on after the stored output has ended. */
+    synchronized Duration outputLag() {
+        return Duration.ofNanos(
+                awaitingOutput.isEmpty()
+                        ? 0
+                        : timeNanos - awaitingOutput.firstEntry().getValue());
     }
 
     synchronized Manifest save() throws IOException {

@@ -119,8 +119,13 @@ public final class AdminRegistry implements Admin {
 
     /** The newest number that the node has applied or stored. */
     public long sequence() {
-        Metric sequence = metrics.get("sequence");
-        return sequence == null ? 0 : sequence.value().getAsLong();
+        return valueOf("sequence");
+    }
+
+    /** 0 if the node has no gauge or counter of that name. */
+    public long valueOf(String name) {
+        Metric metric = metrics.get(name);
+        return metric == null ? 0 : metric.value().getAsLong();
     }
 
     public List<String> reasonsNotReady() {

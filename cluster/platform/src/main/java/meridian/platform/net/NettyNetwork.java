@@ -74,7 +74,7 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
 
     @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
-        return super.connect(address, wire, guarded(wire, true, handler));
+        return super.connect(address, wire, guarded(wire, true, () -> {}, handler));
     }
 
     /** Loads a native library, which a cluster on one machine never needs. */
@@ -85,8 +85,8 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
         return lz4Frames;
     }
 
-    private LinkHandler guarded(Wire wire, boolean dialled, LinkHandler handler) {
-        return wire == Wire.PEER ? new PeerHandshake(this, identity, dialled, handler) : handler;
+    private LinkHandler guarded(Wire wire, boolean dialled, Runnable watchMachine, LinkHandler handler) {
+        return wire == Wire.PEER ? new PeerHandshake(this, identity, dialled, watchMachine, handler) : handler;
     }
 
     @Override
@@ -148,7 +148,8 @@ public final class NettyNetwork extends NettyClientNetwork implements Network {
             PortLimits limits,
             Wire wire,
             LinkHandler handler) {
-        FramedLink link = newLink(wire, guarded(wire, false, handler), port, from, true);
+        FramedLink link =
+                newLink(wire, guarded(wire, false, () -> DeadMachines.watch(channel), handler), port, from, true);
         if (wire == Wire.PEER || tls().isOn()) {
             link.arriveAs(new CountedArrival(limits, limits.arrive(from.getAddress(), link::close)));
         }

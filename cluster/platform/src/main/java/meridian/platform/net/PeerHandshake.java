@@ -19,6 +19,7 @@ public final class PeerHandshake implements LinkHandler {
     private final Identity own;
     private final boolean dialled;
     private final LinkHandler handler;
+    private final Runnable watchMachine;
     private final LinkMessages messages = new LinkMessages();
     private int toldVersion;
     private boolean greeted;
@@ -55,7 +56,9 @@ public final class PeerHandshake implements LinkHandler {
         default void onRefusal(String event, String why) {}
     }
 
-    PeerHandshake(NettyNetwork network, Identity own, boolean dialled, LinkHandler handler) {
+    /** @param watchMachine has the link closed if the machine at its other end dies */
+    PeerHandshake(NettyNetwork network, Identity own, boolean dialled, Runnable watchMachine, LinkHandler handler) {
+        this.watchMachine = watchMachine;
         this.network = network;
         this.own = own;
         this.dialled = dialled;
@@ -139,8 +142,10 @@ public final class PeerHandshake implements LinkHandler {
             refuse(link, "other_version", binaries + ". A release runs only beside the one before it");
         } else {
             if (!greeted
+                    && link.isOpen()
                     && other.clusterId() == ClusterConfig.NOT_FOUNDED
                     && other.newestVersion() < own.newestVersion()) {
+                watchMachine.run();
                 onToolGone = own.onOlderTool(link.remoteAddress().getHostString());
             }
             greeted = true;

@@ -1,11 +1,16 @@
 package meridian.platform.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.unix.Socket;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.protocol.links.IntakeStatusDecoder;
@@ -19,6 +24,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class PeerHandshakeTest {
+    private static final int IPPROTO_IP = 0;
+    private static final int IP_MINTTL = 21;
+
     private final InetSocketAddress address = new ClusterLayout(Path.of("unused"))
             .nodes(NodeRole.RELAY, 1)
             .build()
@@ -63,6 +71,24 @@ class PeerHandshakeTest {
             server.finalVersion = 4;
             caller.onOpen(link);
             pollUntil(server, caller, () -> caller.finalVersion == 4);
+        }
+    }
+
+    @Test
+    void anOlderToolCountsUntilItsMachineDies() throws IOException {
+        assumeTrue(Epoll.isAvailable());
+        try (End server = new End(4, 5);
+                End tool = new End(4, 4)) {
+            tool.clusterId = ClusterConfig.NOT_FOUNDED;
+            Link dying = connect(server, tool);
+            tool.network.connect(address, Wire.PEER, tool);
+            pollUntil(server, tool, () -> server.olderTools == 2);
+
+            // The kernel drops whatever comes for it from now on, and says nothing.
+            ((Socket) ((SocketLink) dying).fd()).setIntOpt(IPPROTO_IP, IP_MINTTL, 255);
+
+            pollUntil(server, tool, () -> server.olderTools < 2);
+            assertThat(server.olderTools).isOne();
         }
     }
 
@@ -117,6 +143,8 @@ class PeerHandshakeTest {
         final Network network = new NettyNetwork().of(this);
         final int newestVersion;
         int finalVersion;
+        long clusterId = 7;
+        int olderTools;
         int heard;
         boolean closed;
         String refusal;
@@ -132,7 +160,13 @@ class PeerHandshakeTest {
 
         @Override
         public long clusterId() {
-            return 7;
+            return clusterId;
+        }
+
+        @Override
+        public Runnable onOlderTool(String host) {
+            olderTools++;
+            return () -> olderTools--;
         }
 
         @Override

@@ -36,10 +36,13 @@ final class PostgresDatabase implements Database {
 
     @Override
     public Sql connectToAppend() throws SQLException {
-        PGSimpleDataSource source = promptSource();
+        return new Sql(leavingNoLocks(promptSource()).getConnection());
+    }
+
+    private PGSimpleDataSource leavingNoLocks(PGSimpleDataSource source) {
         source.setOptions(source.getOptions() + " -c idle_in_transaction_session_timeout=" + patienceSeconds
                 + "s -c tcp_keepalives_idle=30 -c tcp_keepalives_interval=5");
-        return new Sql(source.getConnection());
+        return source;
     }
 
     private PGSimpleDataSource promptSource() {
@@ -57,7 +60,7 @@ final class PostgresDatabase implements Database {
 
     @Override
     public Sql connectToRead() throws SQLException {
-        return reading(source());
+        return reading(ServerWatch.connect(roleSource()));
     }
 
     @Override
@@ -67,11 +70,10 @@ final class PostgresDatabase implements Database {
         // The planner misjudges large accounts, and would read all their rows, or everybody's, for one page.
         source.setOptions("-c enable_seqscan=off -c enable_bitmapscan=off -c jit=off -c statement_timeout="
                 + SERVING_SECONDS + "s");
-        return reading(source);
+        return reading(source.getConnection());
     }
 
-    private Sql reading(PGSimpleDataSource source) throws SQLException {
-        Connection connection = source.getConnection();
+    private Sql reading(Connection connection) throws SQLException {
         connection.setReadOnly(true);
         connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
         Sql sql = new Sql(connection);
@@ -87,7 +89,7 @@ final class PostgresDatabase implements Database {
 
     @Override
     public Sql connectToMaintain() throws SQLException {
-        return new Sql(source().getConnection());
+        return new Sql(ServerWatch.connect(leavingNoLocks(roleSource())));
     }
 
     /** Every table has an index, which a dump makes only after it has loaded the rows. */

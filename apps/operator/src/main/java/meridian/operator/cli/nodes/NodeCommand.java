@@ -90,7 +90,6 @@ public final class NodeCommand extends ClusterCommand {
         if (Files.isWritable(config.directory())) {
             DataFormat.mark(config.directory(), node.diskRoom());
             ClusterId.claim(config.directory(), cluster.id());
-            VoterId.claim(config);
             LinkedBackup.separate(config.directory());
         } else {
             // Only a warning, since most replicas can serve without a disk.
@@ -111,6 +110,7 @@ public final class NodeCommand extends ClusterCommand {
             Roles.start(node, ClusterId.isFounder(config.directory(), cluster.id()));
         }
         node.markStarted();
+        VoterId.claimOnceCounted(config, node.admin());
         node.haltReason().join(); // A halt or a signal ends the process first.
         return LiveNode.HALT_STATUS;
     }
