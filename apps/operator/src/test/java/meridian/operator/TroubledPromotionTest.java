@@ -26,6 +26,7 @@ import meridian.operator.upgrade.Maintenance;
 import meridian.operator.upgrade.RollingUpgrade;
 import meridian.platform.NodeConfig;
 import meridian.platform.config.ClusterFile;
+import meridian.platform.config.FreePorts;
 import meridian.sequencer.standby.Promotion;
 import org.agrona.CloseHelper;
 import org.assertj.core.api.SoftAssertions;
@@ -75,6 +76,34 @@ class TroubledPromotionTest {
         sites.at(EAST).process("east-sequencer-3").kill();
 
         assertThat(sites.promote(EAST)).contains("east is the venue, in timeline");
+    }
+
+    @Test
+    void aSequencerThatMissedThePromotionTakesNoCheckpointFromTheOldSite() throws IOException {
+        assertThat(Shell.on(sites.at(WEST).directory(), "status").output())
+                .containsPattern("west-sequencer-1 +(not )?ready +0 +\\w{8} +sequencer +stands by");
+        sites.at(WEST).process("west-sequencer-1").kill();
+        sites.kill(EAST);
+        sites.promote(WEST);
+        Path eastsFile = sites.at(EAST).clusterFile();
+        for (String promoted : List.of("west-sequencer-2", "west-sequencer-3")) {
+            String port = "port = " + sites.at(EAST).cluster().node(promoted).port() + "\n";
+            Files.writeString(
+                    eastsFile,
+                    Files.readString(eastsFile)
+                            .replaceFirst("(?s)(" + promoted + ".*?)" + port, "$1port = " + FreePorts.next() + "\n"));
+        }
+        for (String unaware : List.of("east-sequencer-1", "east-sequencer-2", "east-sequencer-3")) {
+            sites.at(EAST).start(unaware);
+            Await.until(
+                    unaware, PATIENCE, () -> Await.unless(sites.status(unaware).sequence() > 0, "it is starting"));
+        }
+
+        sites.startUntilReady(WEST);
+
+        assertThat(sites.status("west-sequencer-1").text("timeline"))
+                .isEqualTo(sites.status("west-sequencer-2").text("timeline"));
+        assertThat(sites.at(WEST).process("west-sequencer-1").log()).content().doesNotContain("stood in term 1:");
     }
 
     @Test

@@ -147,7 +147,7 @@ final class Election implements AutoCloseable {
         if (outcome == Outcome.UNDECIDED) {
             patience = Math.min(2 * patience, MOST_PATIENCE);
         }
-        if (round.binding()) {
+        if (round.binding() && round.members().everybody().size() > 1) { // A Rehearsal is no news.
             LOG.info("sequencer {} stood in term {}: {}", self, round.term(), outcome);
         }
         synchronized (division) {

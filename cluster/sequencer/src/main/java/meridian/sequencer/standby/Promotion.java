@@ -20,7 +20,7 @@ import meridian.stream.block.Timelines;
  * An operator's decision that a standby site takes over. Each of its sequencers makes the same checkpoint of it.
  *
  * @param lastSequence the last record that survives
- * @param index the checkpoint's place in the Raft log, which is beyond the end of every log at the site
+ * @param index the checkpoint's place in the Raft log, which is beyond the end of every log at either site
  */
 public record Promotion(long timelineId, long lastSequence, long index) {
 

@@ -20,6 +20,7 @@ import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
+import meridian.stream.block.HistoryEnd;
 import meridian.stream.block.Timelines;
 
 /** Keeps a sequencer of the standby site fit to take over, and has it do so. The consensus thread reviews; any thread may call the rest. */
@@ -67,6 +68,7 @@ public final class Standby {
         leaderHeardNanos = node.clock().nanoTime() - LEADERLESS_NANOS;
         standsBy =
                 node.cluster().hasStandby() && !numbers.isEmpty() && underWay().isEmpty();
+        node.admin().fact("stands_by", this::standsBy);
         node.admin().fact("promoted_after", this::promotedAfter);
         node.admin().action("hold-for-promotion", parameters -> hold());
         node.admin().action("finalise-version", parameters -> finalise(Integer.parseInt(parameters.get("version"))));
@@ -201,8 +203,11 @@ public final class Standby {
                 && members.stream().allMatch(id -> node.site().node(id).isPresent())) {
             throw new IOException("by its log, its site is the venue already: see docs/runbooks/lost-quorum.md");
         }
-        long lastSequence = numbers.at(RelayChoice.furthest(node)).sequence();
-        return new Promotion(Timelines.NO_ID, lastSequence, raft.last().index() + 2);
+        HistoryEnd end = numbers.at(RelayChoice.furthest(node)).end();
+        return new Promotion(
+                Timelines.NO_ID,
+                end.sequence(),
+                Math.max(Position.beyond(end).index(), raft.last().index() + 2));
     }
 
     /** Blocks until the checkpoint is made. The sequencer then fetches the stream up to it, and takes part in an election. */

@@ -89,6 +89,11 @@ public final class PromoteCommand extends ClusterCommand {
             askAMajority("hold-for-promotion", Map.of(), UNFINISHED);
         }
         awaitStillRelays();
+        Optional<NodeStatus> promotedMeanwhile = leaderThatNeedsNoPromotion();
+        if (promotedMeanwhile.isPresent()) {
+            reportAgain(promotedMeanwhile.get());
+            return 0;
+        }
         Promotion promotion = promote();
         awaitLeaderOf(Timelines.nameOf(promotion.timelineId()), promotion.lastSequence());
         reportLoss(promotion.lastSequence());
@@ -97,6 +102,11 @@ public final class PromoteCommand extends ClusterCommand {
                         "%s is the venue, in timeline %s. Its books take only cancels until you give 'meridian resume'.%n",
                         siteName, Timelines.nameOf(promotion.timelineId()));
         return 0;
+    }
+
+    private Optional<NodeStatus> leaderThatNeedsNoPromotion() {
+        return Cluster.leaderAmong(cluster.statuses(site.nodes(NodeRole.SEQUENCER)))
+                .filter(leader -> !needsOtherSitesWitnesses(leader));
     }
 
     /** As in the middle of a move. Replicas that have yet to reach a promotion's record still name the old witnesses. */
@@ -139,7 +149,9 @@ public final class PromoteCommand extends ClusterCommand {
         Await.until("the stream to stop", PATIENCE, new WaitNotices(err()), () -> {
             List<Long> before = relayEnds();
             Await.pause(SETTLING);
-            return Await.unless(before.equals(relayEnds()), "records still reach the relays of " + siteName);
+            return Await.unless(
+                    before.equals(relayEnds()) || leaderThatNeedsNoPromotion().isPresent(),
+                    "records still reach the relays of " + siteName);
         });
     }
 

@@ -54,7 +54,7 @@ public final class StatusCommand extends ClusterCommand {
                         status.name(),
                         status.ready() ? "ready" : "not ready",
                         status.text("sequence"),
-                        status.json().has("sequence") ? head - status.sequence() : "",
+                        status.json().has("sequence") && !standsBy(status) ? head - status.sequence() : "",
                         status.text("certified"),
                         status.text("build"),
                         status.node().rolesLabel(),
@@ -142,10 +142,18 @@ public final class StatusCommand extends ClusterCommand {
                 + (suspect ? ", and a disk of its machine is full" : "");
     }
 
+    /** Such a sequencer's own stream ends where it last was a member. */
+    private static boolean standsBy(NodeStatus status) {
+        return status.json().path("stands_by").asBoolean();
+    }
+
     private static String notes(NodeStatus status) {
         List<String> notes = new ArrayList<>();
         if (status.leads()) {
             notes.add("leader of term " + status.number("term"));
+        }
+        if (standsBy(status)) {
+            notes.add("stands by, and goes by its site's relays");
         }
         if (status.witnesses()) {
             notes.add("witness");
