@@ -20,4 +20,4 @@ A first fix looked for that leader only once. The next full build failed in the 
 
 ## Test
 
-`TroubledPromotionTest.aSequencerThatSleptThroughAMoveTakesPartInAPromotion` and `aSiteThatHasTheLeadButNotTheWitnessesTakesOverAndLosesNothing` each failed by this. No test forces the race, which lasts only until the second sequencer has fetched the leader's checkpoint.
+`TroubledPromotionTest.aSequencerThatSleptThroughAMoveTakesPartInAPromotion` and `aSiteThatHasTheLeadButNotTheWitnessesTakesOverAndLosesNothing` each failed by this. `CommandRacesTest.aPromotionSucceedsAlthoughTheOthersRefuseItForHearingItsOwnLeader` forces the race.

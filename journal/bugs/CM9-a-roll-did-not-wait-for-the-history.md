@@ -18,7 +18,7 @@ It gives `snapshot --await-history`, which waits as `upgrade` does. The script o
 
 ## Test
 
-`HistoryRollbackTest.theSnapshotOfARollWaitsForTheHistoryAfterARollback`.
+`CommandRacesTest.theSnapshotOfARollWaitsForAHistoryThatIsBehind` holds the history back. `HistoryRollbackTest.theSnapshotOfARollWaitsForTheHistoryAfterARollback` runs the command on real nodes, where the history may happen to keep up.
 
 ## Cost
 

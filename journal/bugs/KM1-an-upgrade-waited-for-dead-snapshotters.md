@@ -18,4 +18,4 @@ Both questions go to the venue's site.
 
 ## Test
 
-It has no test of its own yet. The scene that showed it passes on real processes.
+`CommandRacesTest.aSwitchThatOnlyTheStandbysSnapshottersKnowOfDoesNotCount`. The scene that showed it passes on real processes.

@@ -95,6 +95,7 @@ class CommandRacesTest {
         AtomicInteger snapshot = new AtomicInteger();
         AtomicInteger history = new AtomicInteger(50);
         nodes.add("east-sequencer-1", asked -> Map.of("leader", 1, "sequence", 59));
+        nodes.add("east-matching-1", asked -> Map.of("ready", true, "sequence", 59, "certified", 59));
         nodes.add("east-history-1", asked -> Map.of("ready", true, "sequence", history.incrementAndGet()));
         nodes.add("east-risk-1", asked -> {
             snapshot.compareAndSet(0, asked.equals("snapshot") ? 60 : 0);

@@ -39,13 +39,13 @@ class StaleSnapshotterTest extends BackupScene {
 
     private void hideTheFirstRelayFromTheSnapshotter() throws IOException {
         cluster.process(SNAPSHOTTER).stop();
+        String whole = Files.readString(cluster.clusterFile());
         String port = "port = " + cluster.cluster().node("relay-1").port() + "\n";
         Files.writeString(
                 cluster.clusterFile(),
-                Files.readString(cluster.clusterFile())
-                        .replace(port, "port = " + FreePorts.next() + "\n")
-                        .replace("relay-1", "relay-3"));
+                whole.replace(port, "port = " + FreePorts.next() + "\n").replace("relay-1", "relay-3"));
         cluster.start(SNAPSHOTTER);
         cluster.awaitReady(PATIENCE);
+        Files.writeString(cluster.clusterFile(), whole);
     }
 }
