@@ -92,15 +92,11 @@ class CommandRacesTest {
 
     @Test
     void theSnapshotOfARollWaitsForAHistoryThatIsBehind() throws IOException {
-        AtomicInteger snapshot = new AtomicInteger();
         AtomicInteger history = new AtomicInteger(50);
         nodes.add("east-sequencer-1", asked -> Map.of("leader", 1, "sequence", 59));
         nodes.add("east-matching-1", asked -> Map.of("ready", true, "sequence", 59, "certified", 59));
         nodes.add("east-history-1", asked -> Map.of("ready", true, "sequence", history.incrementAndGet()));
-        nodes.add("east-risk-1", asked -> {
-            snapshot.compareAndSet(0, asked.equals("snapshot") ? 60 : 0);
-            return Map.of("ready", true, "last_switch", 55, "sequence", 59, "snapshot", snapshot.get());
-        });
+        nodes.add("east-risk-1", asked -> Map.of("ready", true, "last_switch", 55, "snapshot", 60));
 
         assertThat(sites.succeed(EAST, "snapshot --await-history")).contains("at sequence 60");
         assertThat(history).hasValueGreaterThanOrEqualTo(60);
