@@ -126,6 +126,11 @@ final class Clients implements Duty {
         subscribers.ifPresent(Subscribers::acceptThatReportsAreGone);
     }
 
+    /** So that a test can use the clearing session. */
+    void endDropCopy() {
+        subscribers.ifPresent(Subscribers::endDropCopy);
+    }
+
     void stopTrading() {
         trading = false;
     }

@@ -81,6 +81,17 @@ class LateStreamTest {
     }
 
     @Test
+    void norIsAnAnswerPassedOnThatHasGrownOldOnItsWay() {
+        Reader reader = new Reader(NodeRole.QUERIES);
+        for (Machine replica : venue.machines(node -> node.is(NodeRole.RISK))) {
+            venue.machines(node -> node.is(NodeRole.QUERIES))
+                    .forEach(node -> node.host().delayArrivals(replica.host(), SECONDS.toNanos(3)));
+        }
+
+        assertThat(reader.query()).isEqualTo(QueryRefusedDecoder.TEMPLATE_ID);
+    }
+
+    @Test
     void norWhileTheStreamStandsStill() {
         Reader reader = new Reader(NodeRole.QUERIES);
 

@@ -72,6 +72,10 @@ final class Subscribers implements MarketDataListener, DropCopyListener {
         viewers.forEach(viewer -> viewer.doWork(nowNanos));
     }
 
+    void endDropCopy() {
+        dropCopy.close();
+    }
+
     /** The firm may then go without, but only once it has been told so. */
     void acceptThatReportsAreGone() {
         reportsMayBeGone = true;

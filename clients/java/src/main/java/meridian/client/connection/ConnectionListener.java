@@ -7,10 +7,10 @@ public interface ConnectionListener {
     /** Logged in. */
     default void onConnected(InetSocketAddress replica) {}
 
-    /** The front end cannot keep up with the venue, so what comes is late, or nothing does. A better one is being looked for. */
+    /** What comes may be 2 s late or more, or nothing comes. If that is the front end's trouble, a better one is being looked for. */
     default void onUnavailable(InetSocketAddress replica, String reason) {}
 
-    /** After that, the same front end is up to date again. */
+    /** After that, the same connection is up to date again. */
     default void onAvailable(InetSocketAddress replica) {}
 
     /** The connection, or the attempt at it, has ended. Another replica will be tried. */

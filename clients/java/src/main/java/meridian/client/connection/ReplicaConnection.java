@@ -46,6 +46,7 @@ public abstract class ReplicaConnection implements Duty {
     private final Backoff backoff;
 
     private final Search search;
+    private final LagWatch lag;
 
     /** A FIX Logon is sequenced. So this doubles while those are given up for silence, or a slow venue would never be logged on to. */
     private long attemptNanos = PATIENCE_NANOS;
@@ -58,6 +59,7 @@ public abstract class ReplicaConnection implements Duty {
     /** It has left a silent replica, and has no time to wait as long for another. */
     private boolean hurried;
 
+    private boolean hasSaidUnavailable;
     private boolean opened;
     private boolean loggedIn;
     private boolean closed;
@@ -66,6 +68,7 @@ public abstract class ReplicaConnection implements Duty {
     private long cycleAtNanos;
     private long heardAtNanos;
     private long sentAtNanos;
+    private long clockSentAtNanos;
 
     /** No callback comes before the first {@link #doWork}. */
     @SuppressWarnings("this-escape")
@@ -86,6 +89,7 @@ public abstract class ReplicaConnection implements Duty {
         this.listener = listener;
         connectAtNanos = clock.nanoTime();
         cycleAtNanos = connectAtNanos;
+        lag = new LagWatch(connectAtNanos);
         backoff = new Backoff(connectAtNanos * 31 + sessionId);
         search = new Search(network, wire, rota, replicas.size(), backoff, this::onScoutsAnswer, handler);
     }
@@ -94,11 +98,25 @@ public abstract class ReplicaConnection implements Duty {
 
     protected abstract void sendHeartbeat();
 
+    /** A client that follows a stream asks here to be given this reading of its clock back, for {@link #onUpToDateAsOf}. */
+    protected void sendClock(long millis) {}
+
+    /** @param millis a reading of its clock, or 0 if the front end only shows that it will give some */
+    protected final void onUpToDateAsOf(long millis) {
+        lag.onProof(millis);
+        reviewLag(clock.nanoTime()); // A slow listener can make one read last for seconds.
+    }
+
     protected abstract void onFrame(DirectBuffer frame, int offset, int length);
 
     /** Whether it is logged in just now. */
     public final boolean connected() {
         return loggedIn;
+    }
+
+    /** For a client that follows a stream: all has come that was sequenced by this moment of its clock's {@code nanoTime}. */
+    public final long upToDateAsOfNanos() {
+        return loggedIn && !lag.isJudging() && unavailable == null ? heardAtNanos : lag.asOfNanos();
     }
 
     /** The replica that is being used or tried. */
@@ -127,10 +145,15 @@ public abstract class ReplicaConnection implements Duty {
             return 1;
         }
         reviewSearch(nowNanos);
+        if (loggedIn && nowNanos - clockSentAtNanos >= HEARTBEAT_NANOS) {
+            clockSentAtNanos = nowNanos;
+            sendClock(lag.readingMillis(nowNanos));
+        }
         if (loggedIn && nowNanos - sentAtNanos > HEARTBEAT_NANOS) {
             sendHeartbeat();
         }
         link.flush();
+        reviewLag(nowNanos);
         return 0;
     }
 
@@ -181,6 +204,8 @@ public abstract class ReplicaConnection implements Duty {
         rota.succeeded();
         backoff.reset();
         attemptNanos = PATIENCE_NANOS;
+        lag.onLoggedIn(cycleAtNanos);
+        clockSentAtNanos = cycleAtNanos - HEARTBEAT_NANOS;
         listener.onConnected(replica);
     }
 
@@ -193,11 +218,24 @@ public abstract class ReplicaConnection implements Duty {
 
     /** @param notice {@code available} or {@code unavailable} */
     final void onSupply(Notice notice) {
-        boolean wasUnavailable = unavailable != null;
         unavailable = notice.code() == Notice.Code.UNAVAILABLE ? notice : null;
         if (unavailable != null) {
+            hasSaidUnavailable = true;
             listener.onUnavailable(replica, notice.text());
-        } else if (wasUnavailable) {
+        } else {
+            reviewLag(clock.nanoTime());
+        }
+    }
+
+    /** A reader that is only behind looks for no other front end, since the cause may well be its own. */
+    private void reviewLag(long nowNanos) {
+        if (hasSaidUnavailable == (unavailable != null || (loggedIn && lag.isBehind(nowNanos)))) {
+            return;
+        }
+        hasSaidUnavailable = !hasSaidUnavailable;
+        if (hasSaidUnavailable) {
+            listener.onUnavailable(replica, "what has come here may be over 2 s behind the venue");
+        } else {
             listener.onAvailable(replica);
         }
     }
@@ -251,7 +289,7 @@ public abstract class ReplicaConnection implements Duty {
     }
 
     private void disconnect() {
-        loggedIn = opened = false;
+        loggedIn = opened = hasSaidUnavailable = false;
         unavailable = null;
         search.stop();
         if (link != null) {

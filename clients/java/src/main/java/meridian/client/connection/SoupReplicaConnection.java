@@ -118,6 +118,8 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
             onNotAuthorized(notice.text());
         } else if (notice.code() == Notice.Code.AVAILABLE || notice.code() == Notice.Code.UNAVAILABLE) {
             onSupply(notice);
+        } else if (notice.code() == Notice.Code.AS_OF) {
+            onUpToDateAsOf(notice.number());
         } else if (notice.code().closes()) {
             onClosing(notice);
         }

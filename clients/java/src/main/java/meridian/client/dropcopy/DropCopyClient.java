@@ -4,6 +4,8 @@ import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.protocol.Envelope;
@@ -19,6 +21,9 @@ import org.agrona.DirectBuffer;
  * Like any engine it needs a session of its own. It has no thread: poll its network and call {@link #doWork} in turn.
  */
 public final class DropCopyClient extends FixInitiator {
+    private static final int MOST_TESTS_UNANSWERED = 3;
+    private static final Pattern ANSWER = Pattern.compile(Fix.AS_OF + "([0-9]{1,15})");
+
     private final DropCopyListener listener;
     private final ReportReader reports = new ReportReader();
     private final Set<InetSocketAddress> replicas;
@@ -26,6 +31,7 @@ public final class DropCopyClient extends FixInitiator {
     private final Set<InetSocketAddress> withoutNext = new HashSet<>();
 
     private long next;
+    private int testsUnanswered;
 
     /**
      * For a session that has no SenderCompID, or whose SenderCompID is its ID.
@@ -80,6 +86,29 @@ public final class DropCopyClient extends FixInitiator {
         return logon.text(Tag.TARGET_SUB_ID, Fix.LIFELONG).integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, next);
     }
 
+    /** The answer takes its number from the stream, so it comes behind every report that was sequenced before the question. */
+    @Override
+    protected void sendClock(long millis) {
+        if (testsUnanswered < MOST_TESTS_UNANSWERED) {
+            testsUnanswered++;
+            send(begin(String.valueOf(Fix.TEST_REQUEST)).text(Tag.TEST_REQ_ID, Fix.AS_OF + millis));
+        }
+    }
+
+    private void onHeartbeat(FixMessage heartbeat) {
+        Matcher answer = ANSWER.matcher(heartbeat.has(Tag.TEST_REQ_ID) ? heartbeat.text(Tag.TEST_REQ_ID) : "");
+        if (answer.matches()) {
+            testsUnanswered--;
+            onUpToDateAsOf(Long.parseLong(answer.group(1)));
+        }
+    }
+
+    private void onLogon() {
+        testsUnanswered = 0;
+        onLoggedIn();
+        onUpToDateAsOf(0);
+    }
+
     /** Nothing beyond a gap is kept: the resend that follows the Logon brings it again. */
     @Override
     void onMessage(FixMessage message) {
@@ -90,7 +119,8 @@ public final class DropCopyClient extends FixInitiator {
             return;
         }
         switch (message.type()) {
-            case Fix.LOGON -> onLoggedIn();
+            case Fix.LOGON -> onLogon();
+            case Fix.HEARTBEAT -> onHeartbeat(message);
             case Fix.LOGOUT, Fix.REJECT -> onSentAway(message);
             default -> {}
         }

@@ -20,6 +20,7 @@ import meridian.protocol.sbe.SubscribedDecoder;
 import meridian.protocol.sbe.SubscriptionRefusedDecoder;
 import meridian.protocol.sbe.UnsubscribeEncoder;
 import meridian.protocol.sbe.UnsubscribedDecoder;
+import meridian.protocol.soup.Notice;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -103,6 +104,12 @@ public final class MarketDataClient extends SoupReplicaConnection {
         return subscription == null || subscription.timeline == TimelineName.NONE
                 ? ""
                 : TimelineName.format(subscription.timeline);
+    }
+
+    @Override
+    protected void sendClock(long millis) {
+        DirectBuffer packet = new Notice(Notice.Code.AS_OF, millis, "").encode();
+        sendFrame(packet, 0, packet.capacity());
     }
 
     @Override

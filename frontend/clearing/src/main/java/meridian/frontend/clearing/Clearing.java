@@ -63,6 +63,7 @@ public final class Clearing extends FrontEnd {
     private final Node node;
     private final Network network;
     private final Ingress ingress;
+    private long leaderlessAtNanos = clock().nanoTime();
     private final Int2ObjectHashMap<Engine> engines = new Int2ObjectHashMap<>();
     private Listings listings;
     private final RequestRoom requestRoom = new RequestRoom();
@@ -147,7 +148,13 @@ public final class Clearing extends FrontEnd {
             allEngines.forEach(engine -> engine.renewTicket(replicas()));
         }
         finishing.removeIf(isDone -> isDone.test(nowNanos));
+        leaderlessAtNanos = ingress.available() ? leaderlessAtNanos : nowNanos;
         return ingress.poll(nowNanos);
+    }
+
+    /** For how long the venue is known to have been sequencing without a break. */
+    long sequencingNanos(long nowNanos) {
+        return nowNanos - leaderlessAtNanos;
     }
 
     @Override

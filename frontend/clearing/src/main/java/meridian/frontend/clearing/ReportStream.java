@@ -65,6 +65,9 @@ final class ReportStream {
 
     private boolean loggedOnInEarlierEra;
 
+    /** From a Logon, a ResendRequest or a full socket until all has been sent. */
+    private boolean firmKnowsOfBacklog = true;
+
     /** The MsgSeqNum for which the Logon was answered in the earlier era, until the engine has borne that out. */
     private long presumed;
 
@@ -109,6 +112,12 @@ final class ReportStream {
     /** Likewise. It is 0 while anything is still to be sent, or sent again. */
     long lastMsgSeqNum() {
         return cursor.isBehind() ? 0 : highestSent - era.base();
+    }
+
+    /** Once it has started. The venue time of the oldest message that waits for no reason that the firm can see. */
+    long oldestWithheldNanos() {
+        firmKnowsOfBacklog = cursor.isBehind() && (firmKnowsOfBacklog || resendThrough > 0 || !connection.hasRoom());
+        return firmKnowsOfBacklog ? Cursor.NOTHING_UNSENT : cursor.oldestUnsentNanos(0);
     }
 
     SessionWriter writer() {

@@ -2,6 +2,7 @@ package meridian.frontend.common;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.nio.ByteOrder;
 import meridian.delivery.Asker;
 import meridian.delivery.ReplicaPair;
 import meridian.delivery.topics.Query;
@@ -38,6 +39,8 @@ public final class ClientQueries implements Asker {
     private boolean waiting;
     private long waitingSinceNanos;
     private boolean asking;
+    private long askedId;
+    private boolean takesAnyAge;
 
     public ClientQueries(SoupConnection client, FrontEnd frontEnd) {
         this.client = client;
@@ -84,6 +87,8 @@ public final class ClientQueries implements Asker {
         waiting = behind && nowNanos - waitingSinceNanos < (inTouch ? FrontEnd.MAX_LAG_NANOS : SHORT_WAIT_NANOS);
         if (!behind) {
             asking = true;
+            askedId = query.queryId();
+            takesAnyAge = query.minSequence() == ANY_AGE;
             Query question = new Query(templateId, query.queryId(), subjectId, client.isOperator(), client.claim());
             if (whole == null) {
                 replicas.ask(Query.TOPIC, question.encode(), this);
@@ -108,10 +113,26 @@ public final class ClientQueries implements Asker {
         asking = false;
         if (length == 0) {
             client.onAccessLost();
-        } else {
-            client.sendPackets(packets, offset, length);
-            client.serveSoon();
+            return;
         }
+        if (takesAnyAge || isRecent(packets, offset, length)) {
+            client.sendPackets(packets, offset, length);
+        } else {
+            refuse(askedId, RefusalReason.Behind);
+        }
+        client.serveSoon();
+    }
+
+    /** An answer can grow old in a replica that stalls, or on its way here. Its last packet has its time. */
+    private boolean isRecent(DirectBuffer packets, int offset, int length) {
+        int last = offset;
+        for (int at = offset;
+                at < offset + length;
+                at += Short.BYTES + Short.toUnsignedInt(packets.getShort(at, ByteOrder.BIG_ENDIAN))) {
+            last = at;
+        }
+        long asOfNanos = frontEnd.asOfNanos(Envelope.timeNanos(packets, last + Packets.PREFIX_BYTES));
+        return frontEnd.clock().nanoTime() - asOfNanos <= FrontEnd.MAX_LAG_NANOS;
     }
 
     private void refuse(long queryId, RefusalReason reason) {

@@ -14,6 +14,10 @@ import org.agrona.DirectBuffer;
  * for further replays before they are needed, so that round trips do not set the pace (journal/521).
  */
 public final class Cursor {
+    // In place of the venue time of the oldest unsent message. Of several such times, the least counts.
+    public static final long NOTHING_UNSENT = Long.MAX_VALUE;
+    public static final long UNKNOWN_AGE = 0;
+
     private static final int FIRST_REPLAY_MESSAGES = Miniature.size(512, 4);
     private static final int MOST_REPLAY_MESSAGES = Miniature.size(4_096, 8);
 
@@ -56,6 +60,20 @@ public final class Cursor {
     /** Whether there may be a message to send. */
     public boolean isBehind() {
         return !stream.isBefore(next);
+    }
+
+    /**
+     * The venue time of the next message.
+     *
+     * @param prefixBytes what the stream's encoding puts before each message
+     */
+    public long oldestUnsentNanos(int prefixBytes) {
+        if (!isBehind()) {
+            return NOTHING_UNSENT;
+        }
+        Replaying first = replays.peekFirst();
+        MessageRun run = first != null && first.holds(next) ? first.run : stream.runWith(next);
+        return run == null ? UNKNOWN_AGE : run.timeNanos(next, prefixBytes);
     }
 
     /** Not 0 once the next message has been found to be no longer retained. */

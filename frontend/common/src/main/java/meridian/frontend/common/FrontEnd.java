@@ -25,6 +25,9 @@ public abstract class FrontEnd implements Duty {
     /** How far behind the venue a reader may be. */
     public static final long MAX_LAG_NANOS = MILLISECONDS.toNanos(2_000);
 
+    /** A reader is told that it is behind a little sooner, so that it knows by then. */
+    public static final long LATE_NANOS = MILLISECONDS.toNanos(1_900);
+
     private static final long BUSY_WAIT_NANOS = MICROSECONDS.toNanos(500);
     private static final long IDLE_WAIT_NANOS = MILLISECONDS.toNanos(10);
     /** With no client, only the links to the replicas have timers. */
@@ -158,9 +161,23 @@ public abstract class FrontEnd implements Duty {
         return serving;
     }
 
-    /** Whether the output has come of all that was sequenced by that moment. It knows that a quarter of a second later. */
+    /** Whether the output has come of all that was sequenced by that moment. It knows that a fifth of a second later. */
     public final boolean isUpToDateAsOf(long thenNanos) {
         return watch.hasOutputAsOf(thenNanos);
+    }
+
+    /**
+     * A client that has been sent the output up to that venue time has all that was sequenced by this moment.
+     *
+     * @param venueNanos may be {@link Cursor#NOTHING_UNSENT}
+     */
+    final long asOfNanos(long venueNanos) {
+        return watch.asOfNanos(venueNanos);
+    }
+
+    /** Such a client is at least so far behind, unless the venue has stopped. */
+    public final long leastLagNanos(long venueNanos) {
+        return watch.leastAgeNanos(Math.min(venueNanos, replicas.venueNanos()));
     }
 
     final Supply supply() {

@@ -3,6 +3,7 @@ package meridian.frontend.common;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.memory.WordSum;
+import meridian.protocol.Envelope;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -74,6 +75,13 @@ public final class MessageRun {
             }
         }
         return true;
+    }
+
+    /** For a message that it holds. */
+    long timeNanos(long number, int prefixBytes) {
+        return isSound((int) (number - first))
+                ? Envelope.timeNanos(bytes, offset(number) + prefixBytes)
+                : Cursor.UNKNOWN_AGE;
     }
 
     private boolean isSound(int index) {

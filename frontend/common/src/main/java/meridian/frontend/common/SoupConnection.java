@@ -2,6 +2,7 @@ package meridian.frontend.common;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Predicate;
 import meridian.delivery.LoginVerdict;
 import meridian.platform.Clock;
 import meridian.platform.net.Link;
@@ -34,14 +35,20 @@ public abstract class SoupConnection extends ClientConnection {
     /** For trouble that is everybody's, as far as this front end can tell: 10,000 clients then make fewer connections than a thread accepts. */
     private static final int SCOUTING_PACE_MILLIS = 5_000;
 
+    /** For a reader's own backlog, which it would take along to any other front end. */
+    private static final int NO_SCOUTING_MILLIS = 3_600_000;
+
     private static final DirectBuffer HEARTBEAT = Soup.packet(Soup.SERVER_HEARTBEAT);
     private static final DirectBuffer AVAILABLE = new Notice(Notice.Code.AVAILABLE, 0, "up to date").encode();
     private static final DirectBuffer UNAVAILABLE = new Notice(Notice.Code.UNAVAILABLE, 0, "not up to date").encode();
+    private static final DirectBuffer BACKLOG =
+            new Notice(Notice.Code.UNAVAILABLE, NO_SCOUTING_MILLIS, "your feeds are still catching up").encode();
     private static final DirectBuffer REJECTED = Soup.packet(Soup.LOGIN_REJECTED, Soup.NOT_AUTHORIZED);
     private static final DirectBuffer NOT_AVAILABLE = Soup.packet(Soup.LOGIN_REJECTED, Soup.SESSION_NOT_AVAILABLE);
 
     private record Request(DirectBuffer bytes, long receivedNanos) {}
 
+    private final FrontEnd frontEnd;
     private final Clock clock;
     private final Queue<Request> requests = new ArrayDeque<>();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -51,8 +58,14 @@ public abstract class SoupConnection extends ClientConnection {
     private String requestedSession;
     private long timelineId;
 
+    /** Null until the login has been accepted. */
+    private ReaderLag lag;
+
+    private boolean isLate;
+
     protected SoupConnection(FrontEnd frontEnd, Link link) {
         super(frontEnd, link);
+        this.frontEnd = frontEnd;
         clock = frontEnd.clock();
     }
 
@@ -62,6 +75,15 @@ public abstract class SoupConnection extends ClientConnection {
 
     /** The role's own work for this client, each time that it is served. */
     protected abstract int catchUp(long nowNanos);
+
+    /** The venue time of the oldest message that is here for this client and has not been sent, as a {@link Cursor} gives it. */
+    protected long oldestUnsentNanos() {
+        return Cursor.NOTHING_UNSENT;
+    }
+
+    protected final boolean hasWaitingRequest(Predicate<DirectBuffer> kind) {
+        return !requests.isEmpty() && requests.stream().map(Request::bytes).anyMatch(kind);
+    }
 
     /** For {@link #onRequest}. */
     protected final long requestReceivedNanos() {
@@ -120,6 +142,8 @@ public abstract class SoupConnection extends ClientConnection {
                 serveSoon();
             } else if (type == Soup.UNSEQUENCED_DATA && loggedIn()) {
                 enqueue(frame, offset + 1, length - 1);
+            } else if (type == Soup.DEBUG && loggedIn()) {
+                onNotice(Notice.decode(frame, offset, length));
             } else if (type == Soup.LOGOUT_REQUEST) {
                 close();
             } else if (type != Soup.CLIENT_HEARTBEAT && type != Soup.DEBUG) {
@@ -138,7 +162,27 @@ public abstract class SoupConnection extends ClientConnection {
         } else if (nanosSinceSent(nowNanos) >= OrderEntry.WAITING_HEARTBEAT_NANOS) {
             sendPacket(HEARTBEAT);
         }
+        reviewLag(nowNanos);
         return work;
+    }
+
+    private void onNotice(Notice notice) {
+        if (notice.code() == Notice.Code.AS_OF) {
+            lag.onReadersClock(notice.number(), clock.nanoTime());
+        }
+    }
+
+    private void reviewLag(long nowNanos) {
+        boolean needsStamp = hasRoom() && lag.needsStamp(nowNanos, nanosSinceSent(nowNanos) == 0);
+        if ((needsStamp || lag.needsReview(nowNanos)) && lag.review(oldestUnsentNanos(), nowNanos) != isLate) {
+            isLate = !isLate;
+            if (frontEnd.supply() == Supply.PROMPT) {
+                sendPacket(isLate ? BACKLOG : AVAILABLE);
+            }
+        }
+        if (needsStamp) {
+            tell(new Notice(Notice.Code.AS_OF, lag.stamp(nowNanos), ""));
+        }
     }
 
     /** So that a client does not take a login that waits its turn for a front end that has frozen. */
@@ -151,10 +195,12 @@ public abstract class SoupConnection extends ClientConnection {
 
     @Override
     protected final void onSupply(Supply supply, boolean anotherMayBeBetter) {
+
         if (anotherMayBeBetter && !scouting) {
             sendAway();
         } else if (supply == Supply.PROMPT) {
-            sendPacket(AVAILABLE);
+            isLate = lag != null && lag.review(oldestUnsentNanos(), clock.nanoTime());
+            sendPacket(isLate ? BACKLOG : AVAILABLE);
         } else {
             int paceMillis = anotherMayBeBetter ? 0 : SCOUTING_PACE_MILLIS;
             sendPacket(new Notice(Notice.Code.UNAVAILABLE, paceMillis, supply.trouble).encode());
@@ -187,6 +233,7 @@ public abstract class SoupConnection extends ClientConnection {
         accepted = whyNoPlace == null;
         if (accepted) {
             timelineId = verdict.timelineId();
+            lag = new ReaderLag(frontEnd, clock.nanoTime());
             sendPacket(LoginAccepted.answering(requestedSession, timelineId, 1).encode());
         } else {
             reject(Notice.Code.TRY_AGAIN, whyNoPlace, NOT_AVAILABLE);

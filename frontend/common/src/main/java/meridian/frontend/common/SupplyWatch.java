@@ -21,10 +21,11 @@ final class SupplyWatch {
     /** On a slow link output still trickles in, ever later. This leaves a client a second to catch up elsewhere. */
     private static final long MAX_ROUND_TRIP_NANOS = MILLISECONDS.toNanos(750);
 
-    /** Much longer: a rush puts all replicas behind at once, and clients that move then only add replays to it. */
+    /** Clients are told long before they are sent away. A rush puts all replicas behind at once, and clients that move then only add replays to it. */
     private static final long MAX_BEHIND_NANOS = SECONDS.toNanos(10);
 
-    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+    private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+    private static final long PROBES_OVERLAP_NANOS = MILLISECONDS.toNanos(250);
 
     private static final long HURRIED_PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(10);
 
@@ -49,6 +50,12 @@ final class SupplyWatch {
     private long heldUpAtNanos;
     private long upToDateAsOfNanos;
 
+    /** The venue time of the output that had come when that was learned. */
+    private long upToDateVenueNanos;
+
+    /** The venue's clock shows this or more. */
+    private long leastVenueNanos;
+
     SupplyWatch(ReplicaPair replicas, int replicasInAll, long nowNanos) {
         majority = replicasInAll / 2 + 1;
         this.replicas = replicas;
@@ -66,6 +73,10 @@ final class SupplyWatch {
             replicas.askEach(Question.LAG, NO_BODY, new Probe());
         }
         heldUpAtNanos = nowNanos - cycleAtNanos > MAX_ROUND_TRIP_NANOS / 3 ? nowNanos : heldUpAtNanos;
+        long lagNanos = nowNanos - upToDateAsOfNanos;
+        leastVenueNanos = Math.max(
+                replicas.venueNanos(),
+                Math.min(leastVenueNanos + (nowNanos - cycleAtNanos), replicas.venueNanos() + lagNanos));
         cycleAtNanos = nowNanos;
         replicas.forEachPrompt(nowNanos, PROMPT_ROUND_TRIP_NANOS, notePrompt);
         if (hasSlowLinks(nowNanos)) {
@@ -75,7 +86,7 @@ final class SupplyWatch {
             return hearsMost(nowNanos) ? Supply.STOPPED : Supply.CUT_OFF;
         }
         if (nowNanos - currentAtNanos < MAX_BEHIND_NANOS) {
-            return Supply.PROMPT;
+            return lagNanos < FrontEnd.LATE_NANOS ? Supply.PROMPT : Supply.BEHIND;
         }
         return hearsMost(nowNanos) ? Supply.BEHIND : Supply.CUT_OFF;
     }
@@ -89,6 +100,16 @@ final class SupplyWatch {
     /** Whether the output has come of all that was sequenced by that moment of this thread's clock. */
     boolean hasOutputAsOf(long thenNanos) {
         return upToDateAsOfNanos - thenNanos >= 0;
+    }
+
+    /** Whoever has the output up to that venue time has all that was sequenced by this moment of this thread's clock. */
+    long asOfNanos(long venueNanos) {
+        return upToDateAsOfNanos - Math.max(0, upToDateVenueNanos - venueNanos);
+    }
+
+    /** Where {@link #asOfNanos} errs on the long side, this errs on the short one. */
+    long leastAgeNanos(long venueNanos) {
+        return leastVenueNanos - venueNanos;
     }
 
     private boolean hearsMost(long nowNanos) {
@@ -113,14 +134,17 @@ final class SupplyWatch {
         /** Hurried probes overlap, or only the nearer replica would ever be heard. */
         @Override
         public boolean isWanted() {
-            return probedAtNanos - askedAtNanos < PROBE_INTERVAL_NANOS;
+            return probedAtNanos - askedAtNanos < PROBES_OVERLAP_NANOS;
         }
 
         @Override
         public void onAnswer(DirectBuffer answer, int offset, int length) {
             probing &= askedAtNanos != probedAtNanos;
             Lag lag = Lag.decode(answer, offset);
-            upToDateAsOfNanos += Math.max(0, askedAtNanos - lag.nanos() - upToDateAsOfNanos);
+            if (askedAtNanos - lag.nanos() - upToDateAsOfNanos > 0) {
+                upToDateAsOfNanos = askedAtNanos - lag.nanos();
+                upToDateVenueNanos = replicas.venueNanos();
+            }
             if (lag.current() && lag.nanos() < FrontEnd.MAX_LAG_NANOS) {
                 currentAtNanos += Math.max(0, askedAtNanos - currentAtNanos);
             }

@@ -23,10 +23,11 @@ final class ConflatedBook {
     final int instrumentId;
     final List<Subscription> subscriptions = new ArrayList<>();
 
-    // These four belong to Conflation.
+    // These five belong to Conflation.
     BookCopies.Job copying;
     int users;
     boolean queued;
+    long dueAtVenueNanos;
     long publishedAtNanos;
 
     private final PriceLevels bids = new PriceLevels(Side.Buy);

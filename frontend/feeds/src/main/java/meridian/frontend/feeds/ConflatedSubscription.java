@@ -30,6 +30,11 @@ final class ConflatedSubscription extends Subscription {
     }
 
     @Override
+    long oldestUnsentNanos() {
+        return queuedAtVenueNanos - Conflation.INTERVAL_NANOS;
+    }
+
+    @Override
     void onEnd() {
         book.subscriptions.remove(this);
         conflation.release(book, subscriber.account());

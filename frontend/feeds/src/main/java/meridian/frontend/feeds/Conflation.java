@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import meridian.frontend.common.Cursor;
 import meridian.frontend.feeds.snapshot.BookCopies;
 import meridian.frontend.feeds.snapshot.FeedMessage;
 import org.agrona.DirectBuffer;
@@ -27,6 +28,8 @@ final class Conflation {
     private final Queue<ConflatedBook> resting = new ArrayDeque<>();
 
     private final Queue<Subscription> untold = new ArrayDeque<>();
+    private long untoldSinceVenueNanos;
+    private long venueNanos;
 
     Conflation(BookCopies copies) {
         this.copies = copies;
@@ -70,7 +73,8 @@ final class Conflation {
     }
 
     /** Call it between records. */
-    int poll(long nowNanos, int turns) {
+    int poll(long nowNanos, long nowVenueNanos, int turns) {
+        venueNanos = nowVenueNanos;
         int most = turns * SUBSCRIBERS_PER_TURN;
         while (!resting.isEmpty() && nowNanos - resting.element().publishedAtNanos >= INTERVAL_NANOS) {
             ConflatedBook book = resting.remove();
@@ -80,6 +84,7 @@ final class Conflation {
         while (untold.size() < most && !due.isEmpty()) {
             ConflatedBook book = due.remove();
             book.publish(nowNanos);
+            untoldSinceVenueNanos = book.dueAtVenueNanos;
             untold.addAll(book.subscriptions);
             resting.add(book);
         }
@@ -90,6 +95,14 @@ final class Conflation {
         return told;
     }
 
+    /** About the venue time of the oldest change that still waits to be put before its subscribers. */
+    long oldestUntoldNanos() {
+        if (untold.isEmpty() && due.isEmpty()) {
+            return Cursor.NOTHING_UNSENT;
+        }
+        return (untold.isEmpty() ? due.element().dueAtVenueNanos : untoldSinceVenueNanos) - INTERVAL_NANOS;
+    }
+
     void clear() {
         Arrays.fill(books, null);
     }
@@ -97,6 +110,7 @@ final class Conflation {
     private void noteChange(ConflatedBook book) {
         if (!book.queued && book.number() > book.publishedNumber()) {
             book.queued = true;
+            book.dueAtVenueNanos = venueNanos;
             due.add(book);
         }
     }

@@ -112,7 +112,7 @@ public final class Feeds extends FrontEnd {
     protected int poll(long nowNanos) {
         books.poll(replicas());
         snapshots.poll(nowNanos);
-        return publish(nowNanos) + conflation.poll(nowNanos, turns());
+        return publish(nowNanos) + conflation.poll(nowNanos, replicas().venueNanos(), turns());
     }
 
     @Override

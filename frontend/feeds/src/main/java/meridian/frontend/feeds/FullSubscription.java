@@ -6,6 +6,7 @@ import meridian.frontend.feeds.snapshot.Snapshot;
 import meridian.frontend.feeds.snapshot.Snapshots;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.RefusalReason;
+import meridian.protocol.soup.Packets;
 
 /** A subscription to every message of a feed, after a snapshot if one was asked for. */
 final class FullSubscription extends Subscription {
@@ -45,6 +46,11 @@ final class FullSubscription extends Subscription {
             cursor.stop();
         }
         return sent;
+    }
+
+    @Override
+    long oldestUnsentNanos() {
+        return cursor.oldestUnsentNanos(Packets.PREFIX_BYTES);
     }
 
     @Override

@@ -4,10 +4,12 @@ import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import java.util.Queue;
 import meridian.frontend.common.ClientQueries;
+import meridian.frontend.common.Cursor;
 import meridian.frontend.common.SoupConnection;
 import meridian.frontend.feeds.snapshot.Snapshot;
 import meridian.frontend.feeds.snapshot.Snapshots;
 import meridian.platform.net.Link;
+import meridian.protocol.Envelope;
 import meridian.protocol.StreamHistory;
 import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.BookView;
@@ -37,6 +39,7 @@ final class Subscriber extends SoupConnection {
     private ConflatedBook awaitedBook;
     private FullSubscription newest;
     private boolean awaitsListing;
+    private boolean followsConflated;
 
     Subscriber(Feeds feeds, Link link) {
         super(feeds, link);
@@ -76,6 +79,22 @@ final class Subscriber extends SoupConnection {
     }
 
     @Override
+    protected long oldestUnsentNanos() {
+        long oldest = hasWaitingRequest(Subscriber::resumesAFeed) ? Cursor.UNKNOWN_AGE : Cursor.NOTHING_UNSENT;
+        for (Subscription subscription : withNews) {
+            oldest = Math.min(oldest, subscription.oldestUnsentNanos());
+        }
+        return followsConflated ? Math.min(oldest, feeds.conflation().oldestUntoldNanos()) : oldest;
+    }
+
+    private static boolean resumesAFeed(DirectBuffer request) {
+        int fromNumber = Envelope.HEADER_BYTES + SubscribeDecoder.fromNumberEncodingOffset();
+        return Envelope.templateId(request, 0) == SubscribeDecoder.TEMPLATE_ID
+                && request.capacity() >= fromNumber + Long.BYTES
+                && request.getLong(fromNumber) != 0;
+    }
+
+    @Override
     protected void onClosed() {
         subscriptions.values().forEach(Subscription::end);
         if (awaitedBook != null) {
@@ -84,6 +103,10 @@ final class Subscriber extends SoupConnection {
         if (awaitedSnapshot != null) {
             awaitedSnapshot.release();
         }
+    }
+
+    long venueNanos() {
+        return feeds.replicas().venueNanos();
     }
 
     int account() {
@@ -214,6 +237,7 @@ final class Subscriber extends SoupConnection {
             feeds.conflation().release(book, owner());
             return refuseAsUnknown(instrumentId);
         }
+        followsConflated = true;
         accept(new ConflatedSubscription(this, feeds.conflation(), book, from), BookView.Conflated, from);
         return true;
     }

@@ -5,6 +5,7 @@ abstract class Subscription {
     final Subscriber subscriber;
     final int instrumentId;
 
+    long queuedAtVenueNanos;
     private boolean queued;
     private boolean ended;
 
@@ -16,6 +17,9 @@ abstract class Subscription {
     /** Sends a bounded amount, and returns whether it sent anything. If more is to come it calls {@link #onNews}. */
     abstract boolean send(long nowNanos);
 
+    /** While it waits for its turn. See {@link meridian.frontend.common.Cursor#oldestUnsentNanos}. */
+    abstract long oldestUnsentNanos();
+
     abstract void onEnd();
 
     /** Returns whether the subscriber had nothing else to send. */
@@ -24,6 +28,7 @@ abstract class Subscription {
             return false;
         }
         queued = true;
+        queuedAtVenueNanos = subscriber.venueNanos();
         return subscriber.awaitTurn(this);
     }
 

@@ -14,24 +14,16 @@ import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.RefusalReason;
 import org.agrona.DirectBuffer;
 
-/**
- * Follows every book's market data, on a thread of its own. A quiet book looks like a dead or a slow link. So it keeps sending a probe, whose
- * answer comes behind the data, and the books are as new as the last probe that has been answered.
- */
+/** Follows every book's market data, on a thread of its own. A quiet book looks like a dead or a slow link, so none is served without proof of its age. */
 final class LiveBooks implements Runnable, MarketDataListener {
     /** A move to another front end loses nothing, and takes less than this. */
     private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** No book has this ID, so a front end refuses a subscription to it at once. */
-    private static final int PROBE = 0;
-
     private final WebSettings.Login login;
     private final Markets markets;
     private final Map<Integer, LiveBook> books = new ConcurrentHashMap<>();
-    private boolean isProbing;
-    private long probeNanos;
 
     /** A front end says so once it has had nothing new for 1.5 s. */
     private volatile boolean isUnavailable;
@@ -55,6 +47,7 @@ final class LiveBooks implements Runnable, MarketDataListener {
                 timeline = feed.connectedTimeline();
                 review(feed);
                 feed.doWork(System.nanoTime());
+                servedNanos = feed.upToDateAsOfNanos();
                 network.poll(feed.idleNanos());
             }
         }
@@ -98,14 +91,7 @@ final class LiveBooks implements Runnable, MarketDataListener {
 
     @Override
     public void onRefused(int instrumentId, RefusalReason reason, long oldestNumber) {
-        if (instrumentId != PROBE) {
-            books.remove(instrumentId);
-            return;
-        }
-        isProbing = false;
-        if (!isUnavailable) {
-            servedNanos = probeNanos;
-        }
+        books.remove(instrumentId);
     }
 
     @Override
@@ -138,11 +124,6 @@ final class LiveBooks implements Runnable, MarketDataListener {
                 books.put(market.id(), new LiveBook());
                 feed.subscribe(market.id(), BookView.Orders, MarketDataClient.FROM_SNAPSHOT);
             }
-        }
-        if (!isProbing) {
-            isProbing = true;
-            probeNanos = System.nanoTime();
-            feed.subscribe(PROBE, BookView.Orders, MarketDataClient.FROM_SNAPSHOT);
         }
     }
 }

@@ -7,6 +7,9 @@ import java.nio.charset.StandardCharsets;
 
 /** Message types and framing constants of FIX 4.4. */
 public final class Fix {
+    /** Begins the TestReqID of a firm that measures its own lag, and so keeps its session when its reports are late. */
+    public static final String AS_OF = "AS_OF";
+
     /** The CompID of every drop copy replica. */
     public static final String VENUE = "MERIDIAN";
 

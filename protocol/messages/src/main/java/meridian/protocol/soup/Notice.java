@@ -34,6 +34,11 @@ public record Notice(Code code, long number, String text) {
         /** Venue time in nanoseconds, once a minute, so that an idle client's estimate cannot drift. */
         TIME,
         /**
+         * From a subscriber, a reading of its own clock in milliseconds. To that subscriber, the moment of that clock up to which it has now
+         * been sent all that was sequenced, or 0 if that is not known.
+         */
+        AS_OF,
+        /**
          * The client has messages that are not in the venue's history. The number is the last that is known to stand. A refusal of the
          * login or the subscription follows.
          */
