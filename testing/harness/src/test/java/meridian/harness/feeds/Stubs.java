@@ -1,5 +1,6 @@
 package meridian.harness.feeds;
 
+import java.util.function.BooleanSupplier;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.function.Consumer;
@@ -32,17 +33,17 @@ final class Stubs {
     }
 
     static Ingress ingress(Consumer<DirectBuffer> services) {
-        return ingress(services, () -> 0);
+        return ingress(services, () -> 0, () -> true);
     }
 
-    static Ingress ingress(Consumer<DirectBuffer> services, LongSupplier pendingBytes) {
+    static Ingress ingress(Consumer<DirectBuffer> services, LongSupplier pendingBytes, BooleanSupplier hearsLeader) {
         return stub(Ingress.class, (proxy, method, arguments) -> switch (method.getName()) {
             case "service" -> {
                 services.accept(
                         ScriptedVenue.copy((DirectBuffer) arguments[0], (int) arguments[1], (int) arguments[2]));
                 yield null;
             }
-            case "available" -> true;
+            case "available" -> hearsLeader.getAsBoolean();
             case "isStalled" -> false;
             case "pendingBytes" -> pendingBytes.getAsLong();
             case "poll" -> 0;
