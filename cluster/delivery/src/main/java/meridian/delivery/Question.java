@@ -47,6 +47,11 @@ public final class Question {
         return outlet.link().maySpeakFor(nodeId) && outlet.belongsTo(start);
     }
 
+    /** Whether its link is sent what is {@linkplain Outlets#sendTo sent to} these. */
+    public boolean comesFrom(int audience, int start) {
+        return outlet.audience() == audience && outlet.belongsTo(start);
+    }
+
     /** It fills the buffer, and may be kept. */
     public DirectBuffer body() {
         return body;

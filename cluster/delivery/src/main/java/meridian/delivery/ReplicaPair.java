@@ -51,6 +51,11 @@ public final class ReplicaPair {
     public interface Listener extends MessageHandler {
         /** Output follows from the record after this. On any call but the first, some has been missed. */
         void onStart(long sequence);
+
+        /** Likewise, if no timeline has ended in what was missed. */
+        default void onSkip(long sequence) {
+            onStart(sequence);
+        }
     }
 
     private final Node node;
@@ -250,6 +255,7 @@ public final class ReplicaPair {
         batch.as(output);
         if (!started) {
             startAfter(output.after());
+            listener.onStart(position);
         }
         if (output.through() >= position) {
             timeline.follow(output);
@@ -314,7 +320,6 @@ public final class ReplicaPair {
         position = sequence;
         timeline.forget();
         firstCopies.restartAfter(sequence);
-        listener.onStart(sequence);
     }
 
     /** A new link starts wherever its replica is. The other link is given time to bring what came before, and then the new one is asked for it. */
@@ -332,8 +337,7 @@ public final class ReplicaPair {
         if (earliest == null || (mayBeFilled && earliest.earlyNanos(nowNanos) <= patienceNanos - STALLED_NANOS)) {
             return;
         }
-        // Where a response went depends on logins that a gateway replica no longer knows.
-        boolean canBeBridged = role != NodeRole.GATEWAY && earliest.startsIn(timeline);
+        boolean canBeBridged = earliest.startsIn(timeline);
         if (canBeBridged && role == NodeRole.RISK) {
             position = earliest.startsAfter(); // It has no output to miss.
             takeEarlyFrames();
@@ -343,6 +347,11 @@ public final class ReplicaPair {
         if (!mayBeFilled || earliest.earlyNanos(nowNanos) > patienceNanos) {
             status.onGap(position, earliest.startsAfter());
             startAfter(earliest.startsAfter());
+            if (canBeBridged) {
+                listener.onSkip(position);
+            } else {
+                listener.onStart(position);
+            }
             earliest.takeEarlyFrames();
             takeEarlyFrames();
         }

@@ -57,7 +57,7 @@ final class Supervision {
         if (follower.standing().failure() != null && !parts.saving.isReadingCore()) {
             throw follower.standing().failure();
         }
-        flow.poll(nowNanos, agreement.mayWaitForWitnesses(nowNanos));
+        flow.poll(agreement.mayWaitForWitnesses(nowNanos));
         long head = Math.max(parts.relays.head(), parts.coreThread.head());
         parts.poison.onApplied(follower.applied());
         agreement.poll(nowNanos, head, flow.isHalfFullOfUncertified());

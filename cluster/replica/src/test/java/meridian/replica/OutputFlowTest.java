@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
@@ -13,22 +15,26 @@ import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.Channel;
+import meridian.protocol.Envelope;
 import meridian.replica.host.RoleHost;
 import meridian.replica.host.RoleLine;
 import meridian.replica.snapshot.SavedState;
-import org.junit.jupiter.api.Test;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The test's thread plays the core's and the replica's. The role's thread opens the role, and then never runs again. */
+/** The test's thread plays the core's and the replica's. The role's thread opens the role, and then misses a burst of more than two ringfuls. */
 class OutputFlowTest {
     private static final int RECORDS = 300_000;
 
+    private final CountingRole role = new CountingRole();
     private Follower follower;
     private OutputFlow flow;
-    private long nowNanos;
 
-    @Test
-    void aPauseOfTheWholeProcessIsNotHeldAgainstARoleButItsOwnLatenessIs(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {200, 1_000, 1_999})
+    void aLateRoleNeitherHoldsTheCoreBackNorLosesAnything(int lateMillis, @TempDir Path directory) throws Exception {
         ClusterConfig cluster = new ClusterLayout(directory)
                 .nodes(NodeRole.RELAY, 1)
                 .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY), 1)
@@ -36,7 +42,7 @@ class OutputFlowTest {
                 .build();
         try (LiveNode node = LiveNode.embedded(cluster, "matching-1");
                 Network network = node.newNetwork();
-                RoleHost host = new RoleHost(node, NodeRole.GATEWAY, new IdleRole(), network, () -> {})) {
+                RoleHost host = new RoleHost(node, NodeRole.GATEWAY, role, network, () -> {})) {
             CoreOutput output = new CoreOutput(8 << 20, false);
             follower = new Follower(SavedState.empty(output), 1, new Orders(RECORDS), output, proposer -> false);
             follower.standing().setLive(true);
@@ -44,34 +50,44 @@ class OutputFlowTest {
             host.doWork(0);
             output.connect(List.of(line.ring()), null);
             flow = new OutputFlow(follower.publishing(), output, List.of(line), () -> {});
-            long heldAt = runUntilHeldBack();
-            assertThat(heldAt).isLessThan(RECORDS);
+            assertThat(runUntilHeldBack())
+                    .as("what is applied while no time passes")
+                    .isEqualTo(RECORDS);
+            assertThat(line.ring().overflows()).isTrue();
 
-            nowNanos += MILLISECONDS.toNanos(1_000);
-
-            assertThat(runUntilHeldBack()).isEqualTo(heldAt);
-            assertThat(line.ring().lostThrough()).isZero();
-
-            for (int millis = 0; millis < 250; millis++) {
-                nowNanos += MILLISECONDS.toNanos(1);
-                runUntilHeldBack();
+            follower.standing().onCertified(RECORDS, true);
+            for (int cycle = 0; cycle < 1_000; cycle++) {
+                host.doWork(MILLISECONDS.toNanos(lateMillis));
+                flow.poll(false);
             }
-
-            assertThat(follower.applied()).isEqualTo(RECORDS);
-            assertThat(line.isServing()).isFalse();
+            assertThat(role.openings).isOne();
+            assertThat(role.lastRecord).isEqualTo(RECORDS);
+            assertThat(line.ring().overflows()).isFalse();
         }
     }
 
     private long runUntilHeldBack() {
         for (long before = -1; before != follower.applied(); ) {
             before = follower.applied();
-            follower.decide(nowNanos);
-            flow.poll(nowNanos, false);
+            follower.decide(0);
+            flow.poll(false);
         }
         return follower.applied();
     }
 
-    private static final class IdleRole implements RoleFactory, Role {
+    private static final class CountingRole implements RoleFactory, Role {
+        private final Map<Integer, Long> numbers = new HashMap<>();
+        int openings;
+        long lastRecord;
+
+        @Override
+        public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
+            if (key != Channel.ACCESS_KEY) {
+                assertThat(number).isEqualTo(numbers.merge(key, 1L, Long::sum));
+            }
+            lastRecord = Envelope.sequence(message, offset);
+        }
+
         @Override
         public Set<Channel> channels() {
             return Set.of(Channel.RESPONSE);
@@ -79,6 +95,7 @@ class OutputFlowTest {
 
         @Override
         public Role open(ReplicaContext replica) {
+            openings++;
             return this;
         }
 

@@ -15,6 +15,7 @@ import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
 import meridian.protocol.DeskAddress;
 import meridian.protocol.Envelope;
+import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.LoggedOutDecoder;
 import meridian.protocol.sbe.LoginMadeByDecoder;
@@ -38,6 +39,7 @@ final class ResponseRouter implements Role {
     private final ReplicaContext replica;
     private final WasteLedger waste = new WasteLedger();
     private final LostOrders lostOrders = new LostOrders();
+    private final FormerHolders formerHolders = new FormerHolders();
     private final AbandonedSessions abandoned;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final LoggedInDecoder loggedIn = new LoggedInDecoder();
@@ -86,6 +88,13 @@ final class ResponseRouter implements Role {
         }
         if (templateId == LoggedInDecoder.TEMPLATE_ID) {
             long token = loggedIn.wrapAndApplyHeader(message, offset, header).token();
+            boolean isKnown = sessionId < desksBySession.length;
+            formerHolders.onLogin(
+                    loggedIn.sequence(),
+                    sessionId,
+                    number,
+                    isKnown ? desksBySession[sessionId] : 0,
+                    isKnown ? startsBySession[sessionId] : 0);
             setHolder(sessionId, new Holder(DeskAddress.inToken(token), startOfNextLogin, loggedIn.epoch()));
             if (frontEnds != null) {
                 frontEnds.outlets().sendToAll(sessionId, number, message, offset, length);
@@ -142,6 +151,8 @@ final class ResponseRouter implements Role {
                 frontEnds.outlets().tellWhatRiskHasApplied(replica::appliedByRisk);
                 frontEnds.outlets().tellWhetherDisksAreFull(replica::disksAreFull);
                 frontEnds.keepReplaysTo(this::holds);
+                frontEnds.shareOutMissedOutput(this::shareOf);
+                formerHolders.beginAfter(replica.certified());
             }
         });
     }
@@ -157,6 +168,30 @@ final class ResponseRouter implements Role {
                     session != null && session.loggedIn() ? session.epoch() : 0);
         });
         return desks;
+    }
+
+    /** The asker gets just what {@link #onOutput} would have sent on its link at the time. */
+    private OutputHandler shareOf(Question asker, long afterSequence, OutputHandler share) {
+        FormerHolders.Logins logins = formerHolders.after(afterSequence);
+        if (logins == null) {
+            return null;
+        }
+        return (channel, sessionId, number, message, offset, length) -> {
+            int templateId = Envelope.templateId(message, offset);
+            if (templateId == TimelineEndedDecoder.TEMPLATE_ID
+                    || templateId == LoggedInDecoder.TEMPLATE_ID
+                    || (sessionId != Channel.ACCESS_KEY
+                            && held(asker, sessionId, logins.following(sessionId, number)))) {
+                share.onOutput(channel, sessionId, number, message, offset, length);
+            }
+        };
+    }
+
+    private boolean held(Question asker, int sessionId, int untilLogin) {
+        return untilLogin == FormerHolders.NONE
+                ? sessionId < desksBySession.length
+                        && asker.comesFrom(desksBySession[sessionId], startsBySession[sessionId])
+                : asker.comesFrom(formerHolders.deskBefore(untilLogin), formerHolders.startBefore(untilLogin));
     }
 
     private boolean holds(Question asker, int sessionId) {

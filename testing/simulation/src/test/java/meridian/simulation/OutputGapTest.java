@@ -22,8 +22,8 @@ class OutputGapTest {
     private Simulation simulation;
 
     @ParameterizedTest
-    @EnumSource(names = {"RISK", "MARKETDATA", "DROPCOPY"})
-    void readersStayWhileBothReplicasOfTheirRoleAreBrieflyAway(NodeRole role) {
+    @EnumSource(names = {"RISK", "MARKETDATA", "DROPCOPY", "GATEWAY"})
+    void clientsStayWhileBothReplicasOfTheirRoleAreBrieflyAway(NodeRole role) {
         open();
         List<Machine> replicas = venue.machines(node -> node.is(role));
         long before = simulation.interruptions();
@@ -38,6 +38,27 @@ class OutputGapTest {
             simulation.await(venue.clients::whatTheyAwait);
         }
         assertThat(simulation.interruptions()).isEqualTo(before);
+        simulation.settle();
+    }
+
+    /** Each desk must be sent the responses of the logins that it held at the time. */
+    @Test
+    void alsoIfSessionsHaveMovedInTheGap() {
+        open();
+        Machine frontEnd = venue.machines(node -> node.is(NodeRole.ORDERS)).get(0);
+        for (int round = 0; round < 30; round++) {
+            Runnable resume = frontEnd.process().pause();
+            venue.machines(node -> node.is(NodeRole.GATEWAY))
+                    .forEach(replica -> replica.process().resetLinks(() -> true));
+            venue.clients.sendOneOrderEach();
+            venue.clients.restartOne();
+            venue.scheduler.runFor(MILLISECONDS.toNanos(round % 2 == 0 ? 300 : 1_500));
+            resume.run();
+            venue.scheduler.runFor(MILLISECONDS.toNanos(700));
+            simulation.await(venue.clients::whatTheyAwait);
+        }
+
+        assertThat(frontEnd.admin().number("output_gaps")).isZero();
         simulation.settle();
     }
 

@@ -15,22 +15,29 @@ public final class SparseMemory {
     private static final int MOST_AHEAD_BYTES = 2 << 20;
 
     private final UnsafeBuffer buffer;
+    private final Cleaner.Cleanable freeing;
     private int prepared;
 
     public SparseMemory(int bytes) {
         if (bytes <= LARGEST_ARRAY_BYTES) {
             buffer = new UnsafeBuffer(new byte[bytes]);
             prepared = bytes;
+            freeing = () -> {};
         } else {
             long address = UnsafeApi.allocateMemory(bytes);
             buffer = new UnsafeBuffer(address, bytes);
-            CLEANER.register(buffer, () -> UnsafeApi.freeMemory(address));
+            freeing = CLEANER.register(buffer, () -> UnsafeApi.freeMemory(address));
         }
     }
 
     /** Whoever wraps part of it in another buffer must keep this one reachable meanwhile. */
     public UnsafeBuffer buffer() {
         return buffer;
+    }
+
+    /** Gives the memory back without waiting for a collection. The buffer must never be used again. */
+    public void free() {
+        freeing.clean();
     }
 
     /**

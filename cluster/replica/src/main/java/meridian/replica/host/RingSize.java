@@ -12,7 +12,16 @@ final class RingSize {
     private static final long USUAL_HEAP_GB = 4;
     private static final long GB_PER_DOUBLING = 2;
 
+    private static final long RINGFULS_OF_OVERFLOW = Miniature.size(4, 1);
+    private static final int LEAST_OVERFLOW_BYTES = Miniature.size(256 << 20, 0);
+    private static final int MOST_OVERFLOW_BYTES = 1 << 30;
+
     private RingSize() {}
+
+    /** With the ring, it lasts for over 2 s of a crash. A role that is later than that has lost its front ends anyway. */
+    static int overflowBytes(int ringBytes) {
+        return (int) Math.max(LEAST_OVERFLOW_BYTES, Math.min(MOST_OVERFLOW_BYTES, RINGFULS_OF_OVERFLOW * ringBytes));
+    }
 
     static int bytes(ClusterConfig cluster, long heapBytes) {
         long megabytes = cluster.get(Setting.RECENT_OUTPUT_MB);

@@ -18,7 +18,7 @@ import org.agrona.CloseHelper;
 
 /**
  * One role's thread. It opens the role while the replica is live, and closes it when the replica is not, or when the role has
- * fallen so far behind that output was lost. The core waits for it only briefly ({@link GraceForRole}).
+ * fallen so far behind that output was lost. The core never waits for it.
  */
 public final class RoleHost implements Duty {
     private static final long CLOSED_NAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -64,9 +64,8 @@ public final class RoleHost implements Duty {
     public RoleLine attach(Standing standing) {
         int ringBytes = RingSize.bytes(node.cluster(), Runtime.getRuntime().maxMemory());
         long start = standing.applied();
-        OutputRing ring = new OutputRing(factory.channels(), ringBytes, start);
-        RoleLine attached =
-                new RoleLine(standing, ring, network, hasTheCoreToItself() ? STUCK_NANOS : GraceForRole.NANOS);
+        OutputRing ring = new OutputRing(factory.channels(), ringBytes, RingSize.overflowBytes(ringBytes), start);
+        RoleLine attached = new RoleLine(standing, ring, network);
         mailbox.execute(() -> {
             closeRole();
             line = attached;
@@ -74,11 +73,6 @@ public final class RoleHost implements Duty {
             skippedThrough = start;
         });
         return attached;
-    }
-
-    /** Nobody waits for a snapshotter. */
-    private boolean hasTheCoreToItself() {
-        return node.config().roles().stream().allMatch(role -> role == name || role == NodeRole.SNAPSHOTTER);
     }
 
     /** For the replica's thread. */
@@ -102,11 +96,12 @@ public final class RoleHost implements Duty {
 
     @Override
     public int doWork(long nowNanos) {
+        boolean wasStuck = nowNanos - workedAtNanos > STUCK_NANOS;
         workedAtNanos = nowNanos;
         int work = mailbox.poll();
         try {
             if (line != null) {
-                work += serving == null ? skipOrOpen(nowNanos) : serve(nowNanos);
+                work += serving == null ? skipOrOpen(nowNanos) : serve(nowNanos, wasStuck);
             }
         } catch (DamagedStateException e) {
             line.standing().fail(e);
@@ -132,7 +127,7 @@ public final class RoleHost implements Duty {
     /** The role opens at the end of a record that is certified, and after which no output has been lost. */
     private int skipOrOpen(long nowNanos) {
         Standing standing = line.standing();
-        if (!standing.live() || line.ring().lostThrough() > skippedThrough) {
+        if (!standing.live() || line.ring().overflows() || line.ring().lostThrough() > skippedThrough) {
             skippedThrough = standing.applied();
             recent.skip(skippedThrough);
             return 0;
@@ -146,11 +141,13 @@ public final class RoleHost implements Duty {
         return 1;
     }
 
-    private int serve(long nowNanos) {
+    private int serve(long nowNanos, boolean wasStuck) {
         line.setPace(serving.pace(nowNanos, factory.onOrderPath()));
         // In this order, so that a loss in any record that is certified has been seen.
-        long certified = line.standing().certified();
-        if (line.ring().lostThrough() > serving.certified()) {
+        long certified = Math.min(line.standing().certified(), line.ring().wholeThrough());
+        // The front ends have left a role that was stuck, and it is of use again sooner if it skips its backlog.
+        if (line.ring().lostThrough() > serving.certified()
+                || (wasStuck && line.ring().overflows())) {
             String reason = name.label() + ": more output has waited for it than its memory holds";
             node.admin().event("stopped_serving", serving.certified(), reason);
         } else if (line.standing().live()) {

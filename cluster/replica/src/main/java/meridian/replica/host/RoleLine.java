@@ -9,18 +9,17 @@ public final class RoleLine {
     private final Standing standing;
     private final OutputRing ring;
     private final Network roleThread;
-    private final GraceForRole grace;
+
     /** Null while the role is closed. Each opening has its own, so no role gets its predecessor's answers. */
     private volatile Looks<Core> looks;
 
     private volatile long openedAfter;
     private volatile Pace pace = Pace.ATTENTIVE;
 
-    RoleLine(Standing standing, OutputRing ring, Network roleThread, long graceNanos) {
+    RoleLine(Standing standing, OutputRing ring, Network roleThread) {
         this.standing = standing;
         this.ring = ring;
         this.roleThread = roleThread;
-        grace = new GraceForRole(ring, graceNanos);
     }
 
     public OutputRing ring() {
@@ -45,9 +44,18 @@ public final class RoleLine {
         return true;
     }
 
-    /** For the replica's thread, like the next two. Whether to publish nothing for now, so that the role can make room. */
-    public boolean holdsCoreBack(long nowNanos) {
-        return grace.holdsCoreBack(nowNanos) && isServing();
+    /** For the replica's thread, like the next two. Returns whether output still waits for the role to make room. */
+    public boolean refill() {
+        if (!ring.overflows()) {
+            return false;
+        }
+        if (isServing()) {
+            ring.refill();
+        } else {
+            ring.dropOverflow();
+        }
+        roleThread.wakeUp();
+        return ring.overflows();
     }
 
     /** A role that is closed has output to skip whether or not any is certified. */

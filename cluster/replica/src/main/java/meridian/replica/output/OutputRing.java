@@ -16,8 +16,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Carries one core's output to one role's thread, which reads it through {@link RecentOutput}. Positions count bytes for ever.
  *
  * <ul>
- *   <li>The writer never waits. It never overwrites what the reader has yet to take: if there is no other room, it drops the
- *       message, and raises {@link #lostThrough} before it publishes anything later.
+ *   <li>The writer never waits. It never overwrites what the reader has yet to take: if there is no other room, messages
+ *       wait in an {@link Overflow}. If that is full too, it drops them, and raises {@link #lostThrough} before it publishes anything later.
  *   <li>What has been taken stays as history until its room is needed. The tail moves past an entry before any of its bytes
  *       change, so a reader that copies one and then finds it still {@link #holds held} has a true copy.
  * </ul>
@@ -32,6 +32,7 @@ public final class OutputRing implements OutputHandler {
     private static final int MOST_FETCHED_AHEAD_BYTES = 32 << 10;
 
     private final Set<Channel> channels;
+    private final Overflow overflow;
     private final SparseMemory memory;
     private final UnsafeBuffer ring;
     private final int capacity;
@@ -39,6 +40,7 @@ public final class OutputRing implements OutputHandler {
     private final long[] pageLastSequences;
 
     private long head;
+    private long newestInOverflow;
     private long fetched;
     private long fetchedSum; // Only keeps the compiler from dropping the loads.
 
@@ -46,15 +48,22 @@ public final class OutputRing implements OutputHandler {
     private volatile long tail;
     private volatile long forgottenThrough;
     private volatile long lostThrough;
+    private volatile long wholeThrough = Long.MAX_VALUE;
     private volatile long taken; // The only one that the reader writes.
 
-    /** For the output of a core that has applied this much. */
+    /** With no overflow. */
     public OutputRing(Set<Channel> channels, int capacityBytes, long afterSequence) {
+        this(channels, capacityBytes, 0, afterSequence);
+    }
+
+    /** For the output of a core that has applied this much. */
+    public OutputRing(Set<Channel> channels, int capacityBytes, int overflowBytes, long afterSequence) {
         this.channels = channels;
         capacity = channels.isEmpty() ? PAGE_BYTES : Integer.highestOneBit(capacityBytes);
         // An entry that starts near the end runs on into the slack, so none is ever split.
         memory = new SparseMemory(capacity + Entries.MAX_BYTES);
         ring = memory.buffer();
+        overflow = new Overflow(Integer.highestOneBit(overflowBytes));
         pageEnds = new long[capacity / PAGE_BYTES];
         pageLastSequences = new long[capacity / PAGE_BYTES];
         // Starting a lap in puts position 0, which an index has for a stream that it has never seen, behind the tail.
@@ -72,17 +81,75 @@ public final class OutputRing implements OutputHandler {
     @Override
     public void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
         long end = head + Entries.sizeOf(length);
-        // The head stays out of the tail's page, whose note is still needed.
-        while (end - tail > capacity - PAGE_BYTES) {
-            if (!forgetOldestPage()) {
-                lostThrough = sequenceOf(message, offset);
+        long sequence = sequenceOf(message, offset);
+        if (overflow.isEmpty()) {
+            if (makeRoomTo(end)) {
+                Entries.write(ring, index(head), Entries.stream(channel, key), number, message, offset, length);
+                advanceTo(end, sequence);
                 return;
             }
+            wholeThrough = sequence - 1;
         }
-        Entries.write(ring, index(head), Entries.stream(channel, key), number, message, offset, length);
+        newestInOverflow = sequence;
+        if (!overflow.add(Entries.stream(channel, key), number, message, offset, length)) {
+            dropOverflow();
+        }
+    }
+
+    /** For the writer, between batches, while it {@link #overflows}. Moves what waits into the room that the reader has made. */
+    public void refill() {
+        long until = head + capacity / 4;
+        while (!overflow.isEmpty() && head < until) {
+            long end = head + overflow.oldestBytes();
+            long sequence = overflow.oldestSequence();
+            long untaken = taken;
+            if (!makeRoomTo(end)) {
+                if (ring.getLong(index(untaken) + Entries.SEQUENCE) == sequence) {
+                    dropOverflow(); // A reader takes only whole records, and this one is larger than the ring.
+                }
+                break;
+            }
+            overflow.moveOldestTo(ring, index(head));
+            advanceTo(end, sequence);
+        }
+        publish();
+        if (overflow.isEmpty()) {
+            overflow.clear();
+        }
+        wholeThrough = overflow.isEmpty() ? Long.MAX_VALUE : overflow.oldestSequence() - 1;
+    }
+
+    /** For the writer, while it {@link #overflows}. */
+    public void dropOverflow() {
+        overflow.clear();
+        lostThrough = newestInOverflow;
+        wholeThrough = Long.MAX_VALUE;
+    }
+
+    /** For any thread. */
+    public boolean overflows() {
+        return wholeThrough != Long.MAX_VALUE;
+    }
+
+    /** None of the output up to this record still waits for room. Read {@link #lostThrough} after it. */
+    public long wholeThrough() {
+        return wholeThrough;
+    }
+
+    /** The head stays out of the tail's page, whose note is still needed. */
+    private boolean makeRoomTo(long end) {
+        while (end - tail > capacity - PAGE_BYTES) {
+            if (!forgetOldestPage()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void advanceTo(long end, long sequence) {
         if (page(end) != page(head)) {
             pageEnds[page(head)] = end;
-            pageLastSequences[page(head)] = sequenceOf(message, offset);
+            pageLastSequences[page(head)] = sequence;
         }
         head = end;
     }

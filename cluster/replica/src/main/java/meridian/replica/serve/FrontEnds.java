@@ -17,6 +17,7 @@ import meridian.platform.LoginTickets;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.protocol.Channel;
+import meridian.protocol.OutputHandler;
 import meridian.protocol.PasswordMark;
 import meridian.protocol.StreamHistory;
 import meridian.replica.History;
@@ -33,6 +34,12 @@ public final class FrontEnds {
     /** A desk refuses a login for good this long after it came, and the state must be no older than the login. */
     private static final long RECENT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** For a role that sends each link its own share of the output. */
+    public interface Shares {
+        /** Null if it is no longer known where the output after that record went. The result passes on the asker's share alone. */
+        OutputHandler of(Question asker, long afterSequence, OutputHandler share);
+    }
+
     private record Found(SessionView session, long lastResponse, long timelineId, StreamHistory responses) {}
 
     private final ReplicaContext replica;
@@ -44,6 +51,7 @@ public final class FrontEnds {
     private final UnsafeBuffer verdictBytes = new UnsafeBuffer(new byte[LoginVerdict.BYTES]);
 
     private BiPredicate<Question, Integer> mayRead = (question, key) -> true;
+    private Shares shares = (asker, afterSequence, share) -> whatAllAreSent(share);
     /** Garbage stops the core too when it is collected, and clients decide how much history is read. One serves all, since each read comes in one piece. */
     private final Replay.Result result = new Replay.Result();
 
@@ -74,6 +82,10 @@ public final class FrontEnds {
     /** For a role whose streams each belong to one front end. Any other is told only whether a message is gone. */
     public void keepReplaysTo(BiPredicate<Question, Integer> holdsKey) {
         mayRead = holdsKey;
+    }
+
+    public void shareOutMissedOutput(Shares chosen) {
+        shares = chosen;
     }
 
     /** The password is not hashed on the core's thread, so a stranger's guess costs the core one lookup. */
@@ -165,18 +177,23 @@ public final class FrontEnds {
         }
     }
 
-    /** It gives only what every link is sent. A stream that needs a password may have holes anyway, which its reader fills. */
     private void sendMissed(Question question) {
         MissedOutput missed = MissedOutput.decode(question.body());
-        long reached = channel == Channel.RESPONSE
-                ? 0
-                : replica.history()
-                        .readRecords(missed.after(), missed.through(), (of, key, number, message, offset, length) -> {
-                            if (of == Channel.FEED || key == Channel.ACCESS_KEY) {
-                                result.onMessage(key, number, message, offset, length);
-                            }
-                        });
-        result.answer(question, reached);
+        OutputHandler share = shares.of(
+                question,
+                missed.after(),
+                (of, key, number, message, offset, length) -> result.onMessage(key, number, message, offset, length));
+        result.answer(
+                question, share == null ? 0 : replica.history().readRecords(missed.after(), missed.through(), share));
+    }
+
+    /** A stream that needs a password may have holes anyway, which its reader fills. */
+    private static OutputHandler whatAllAreSent(OutputHandler share) {
+        return (of, key, number, message, offset, length) -> {
+            if (of == Channel.FEED || (of == Channel.CLEARING && key == Channel.ACCESS_KEY)) {
+                share.onOutput(of, key, number, message, offset, length);
+            }
+        };
     }
 
     private void replay(Question question) {

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -56,27 +55,6 @@ class RoleHostTest {
             certify(host, next, 11);
             role.readHistory();
             assertThat(role.records).containsExactly(11L, 11L);
-        }
-    }
-
-    /** Its core has nothing better to do, and closing the role could close it in both of its replicas. */
-    @Test
-    void aCoreThatServesOneRoleAloneWaitsForItUntilItCountsAsStuck(@TempDir Path directory) throws Exception {
-        ClusterConfig cluster = new ClusterLayout(directory)
-                .nodes(NodeRole.RELAY, 1)
-                .nodes(NodeRole.GATEWAY, 1)
-                .set(Setting.RECENT_OUTPUT_MB, 8)
-                .build();
-        try (LiveNode node = LiveNode.embedded(cluster, "gateway-1");
-                Network network = node.newNetwork();
-                RoleHost host = new RoleHost(node, NodeRole.GATEWAY, role, network, () -> {})) {
-            RoleLine line = open(host);
-            for (long number = 1; !line.holdsCoreBack(0); number++) {
-                emit(line, number, 5 + number);
-            }
-
-            assertThat(line.holdsCoreBack(TimeUnit.MILLISECONDS.toNanos(1_999))).isTrue();
-            assertThat(line.holdsCoreBack(TimeUnit.MILLISECONDS.toNanos(2_000))).isFalse();
         }
     }
 

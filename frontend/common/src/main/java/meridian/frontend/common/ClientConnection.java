@@ -220,7 +220,9 @@ public abstract class ClientConnection {
 
     /** Nothing more is sent until a replica has confirmed the login. */
     protected final void checkAccess() {
-        login.checkAgain();
+        if (login != null) {
+            login.checkAgain();
+        }
     }
 
     /** What to answer a scout. */

@@ -87,7 +87,10 @@ public abstract class FrontEnd implements Duty {
     /** Certified output of the role's channel, in order. Clients are sent it later, between records. */
     protected void onOutput(int key, long number, DirectBuffer message, int offset, int length) {}
 
-    /** Output has been missed or a timeline has ended, and every client has been dropped. Forget whatever was built from the output before. */
+    /** Output has been missed within a timeline. The clients stay, and must be sent what they lack from replays. */
+    protected void onSkip() {}
+
+    /** A timeline has ended, and every client has been dropped. Forget whatever was built from the output before. */
     protected void onGap() {}
 
     /** The role's own work in each cycle. */
@@ -217,10 +220,17 @@ public abstract class FrontEnd implements Duty {
         @Override
         public void onStart(long sequence) {
             if (started) {
-                dropAll(); // One of them may have lost its access in what was missed.
+                dropAll();
                 onGap();
             }
             started = true;
+        }
+
+        /** Any client may have lost its access in what was missed. */
+        @Override
+        public void onSkip(long sequence) {
+            connections.forEach(ClientConnection::checkAccess);
+            FrontEnd.this.onSkip();
         }
 
         @Override

@@ -57,6 +57,13 @@ public final class SharedStream {
         }
     }
 
+    /** Messages may have been missed, and nobody knows how many. */
+    public void forget() {
+        older = older.recycle();
+        newer = newer.recycle();
+        lastNumber = UNKNOWN;
+    }
+
     /** Gives back the memory of a stream that has fallen quiet. What it held can be had from a replica. */
     public void letGoIfQuiet(long venueNanos) {
         if (venueNanos - newerSinceVenueNanos > 2 * RUN_NANOS && newer.length() > 0) {

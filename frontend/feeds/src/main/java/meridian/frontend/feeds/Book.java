@@ -49,6 +49,15 @@ final class Book {
         return history;
     }
 
+    void onSkip() {
+        orders.forget();
+        if (levels != null) {
+            levels.forget();
+        }
+        publish(toOrders);
+        publish(toLevels);
+    }
+
     void hasReached(long number) {
         orders.hasReached(number);
         if (levels != null) {

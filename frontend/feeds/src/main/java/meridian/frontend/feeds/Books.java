@@ -1,20 +1,22 @@
 package meridian.frontend.feeds;
 
-import meridian.delivery.Asker;
+import java.util.Arrays;
+import java.util.Objects;
 import meridian.delivery.ReplicaPair;
 import meridian.delivery.topics.FeedNumbers;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * What one thread knows of every feed, from one stretch of output without a gap. It asks once how far each feed has got, since
+ * What one thread knows of every feed. At first, and after each gap in its output, it asks how far each feed has got, since
  * otherwise it could not tell a quiet book from one whose messages it has missed.
  */
-final class Books implements Asker {
+final class Books {
     private static final DirectBuffer NO_BODY = new UnsafeBuffer(new byte[0]);
 
     private final Book[] books = new Book[Feeds.MAX_INSTRUMENT_ID + 1];
     private boolean asked;
+    private int gaps;
 
     Book get(int instrumentId) {
         if (books[instrumentId] == null) {
@@ -26,14 +28,23 @@ final class Books implements Asker {
     void poll(ReplicaPair replicas) {
         if (!asked && replicas.hasStarted()) {
             asked = true;
-            replicas.ask(FeedNumbers.TOPIC, NO_BODY, this);
+            int gapsBefore = gaps;
+            replicas.ask(FeedNumbers.TOPIC, NO_BODY, (answer, offset, length) -> {
+                if (gaps == gapsBefore) {
+                    onNumbers(FeedNumbers.decode(answer, offset, length));
+                }
+            });
         }
     }
 
+    void onSkip() {
+        gaps++;
+        asked = false;
+        Arrays.stream(books).filter(Objects::nonNull).forEach(Book::onSkip);
+    }
+
     /** An answer comes after all the output that it reflects, and whatever follows it comes here too. */
-    @Override
-    public void onAnswer(DirectBuffer answer, int offset, int length) {
-        long[] numbers = FeedNumbers.decode(answer, offset, length);
+    private void onNumbers(long[] numbers) {
         for (int id = 1; id < books.length; id++) {
             get(id).hasReached(numbers[id]);
         }

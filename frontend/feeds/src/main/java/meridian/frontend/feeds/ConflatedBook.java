@@ -30,8 +30,8 @@ final class ConflatedBook {
     long dueAtVenueNanos;
     long publishedAtNanos;
 
-    private final PriceLevels bids = new PriceLevels(Side.Buy);
-    private final PriceLevels asks = new PriceLevels(Side.Sell);
+    private PriceLevels bids;
+    private PriceLevels asks;
     private final UnsafeBuffer state = new UnsafeBuffer(new byte[InstrumentUpdateEncoder.BLOCK_LENGTH]);
     private final Packets published = new Packets(Packets.sizeOf(ConflatedLevelsEncoder.BLOCK_LENGTH));
     private final ConflatedLevelsEncoder best = published.add(new ConflatedLevelsEncoder());
@@ -52,11 +52,18 @@ final class ConflatedBook {
     }
 
     void load(BookCopy copy) {
+        bids = new PriceLevels(Side.Buy);
+        asks = new PriceLevels(Side.Sell);
         state.putBytes(0, copy.state(), 0, state.capacity());
         copy.forEach((side, orderId, price, quantity) -> levels(side).set(price, quantity));
         stateSum = sumOfState();
         stamp(state, 0);
         loaded = true;
+    }
+
+    /** It stays as it was until it is loaded again. */
+    void unload() {
+        loaded = false;
     }
 
     boolean isLoaded() {

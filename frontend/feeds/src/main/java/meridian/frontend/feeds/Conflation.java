@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Queue;
 import meridian.frontend.common.Cursor;
 import meridian.frontend.feeds.snapshot.BookCopies;
+import meridian.frontend.feeds.snapshot.BookCopy;
 import meridian.frontend.feeds.snapshot.FeedMessage;
 import org.agrona.DirectBuffer;
 
@@ -16,6 +17,8 @@ final class Conflation {
 
     /** A popular book has thousands of subscribers, and the feeds that leave nothing out must not wait for all their writes. */
     private static final int SUBSCRIBERS_PER_TURN = 32;
+
+    private static final int NO_ACCOUNT = 0;
 
     private final BookCopies copies;
     private final ConflatedBook[] books = new ConflatedBook[Feeds.MAX_INSTRUMENT_ID + 1];
@@ -30,6 +33,7 @@ final class Conflation {
     private final Queue<Subscription> untold = new ArrayDeque<>();
     private long untoldSinceVenueNanos;
     private long venueNanos;
+    private int reloading;
 
     Conflation(BookCopies copies) {
         this.copies = copies;
@@ -40,10 +44,7 @@ final class Conflation {
         if (books[instrumentId] == null) {
             ConflatedBook book = new ConflatedBook(instrumentId);
             books[instrumentId] = book;
-            book.copying = copies.copy(instrumentId, false, copy -> {
-                book.load(copy);
-                noteChange(book);
-            });
+            book.copying = copies.copy(instrumentId, false, copy -> load(book, copy));
         }
         books[instrumentId].users++;
         books[instrumentId].copying.join(owner);
@@ -97,13 +98,37 @@ final class Conflation {
 
     /** About the venue time of the oldest change that still waits to be put before its subscribers. */
     long oldestUntoldNanos() {
+        if (reloading > 0) {
+            return Cursor.UNKNOWN_AGE;
+        }
         if (untold.isEmpty() && due.isEmpty()) {
             return Cursor.NOTHING_UNSENT;
         }
         return (untold.isEmpty() ? due.element().dueAtVenueNanos : untoldSinceVenueNanos) - INTERVAL_NANOS;
     }
 
+    /** Some of the feed has been missed, so every book is copied again. */
+    void onSkip() {
+        for (ConflatedBook book : books) {
+            if (book != null && book.isLoaded()) {
+                book.unload();
+                reloading++;
+                copies.copy(book.instrumentId, false, copy -> {
+                            reloading--;
+                            load(book, copy);
+                        })
+                        .join(NO_ACCOUNT);
+            }
+        }
+    }
+
+    private void load(ConflatedBook book, BookCopy copy) {
+        book.load(copy);
+        noteChange(book);
+    }
+
     void clear() {
+        reloading = 0;
         Arrays.fill(books, null);
     }
 

@@ -101,6 +101,13 @@ public final class Feeds extends FrontEnd {
     }
 
     @Override
+    protected void onSkip() {
+        books.onSkip();
+        copies.onSkip();
+        conflation.onSkip();
+    }
+
+    @Override
     protected void onGap() {
         books = new Books();
         copies.clear();

@@ -67,7 +67,12 @@ final class ScriptedFrontEnd implements Clock {
                 yield new Feeds(feedsPort, network, SNAPSHOT_BUDGET_BYTES);
             }
             case QUERIES -> new QueryFrontEnd(node, network, delivery);
-            default -> new Clearing(node, network, delivery, Stubs.ingress(this::offer, () -> uncommittedBytes, () -> network.bytesPerStep > 0));
+            default ->
+                new Clearing(
+                        node,
+                        network,
+                        delivery,
+                        Stubs.ingress(this::offer, () -> uncommittedBytes, () -> network.bytesPerStep > 0));
         };
     }
 

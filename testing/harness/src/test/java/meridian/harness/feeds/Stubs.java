@@ -1,8 +1,8 @@
 package meridian.harness.feeds;
 
-import java.util.function.BooleanSupplier;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import meridian.platform.Admin;

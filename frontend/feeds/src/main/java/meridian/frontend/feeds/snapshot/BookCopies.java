@@ -42,10 +42,15 @@ public final class BookCopies {
     public void onFeed(int instrumentId, DirectBuffer message, int offset, int length) {
         for (int index = 0; index < running.size(); index++) {
             BookCopy copy = running.get(index).copy;
-            if (copy.instrumentId == instrumentId) {
+            if (copy.instrumentId == instrumentId && !running.get(index).hasMissedFeed) {
                 copy.onFeed(message, offset, length);
             }
         }
+    }
+
+    /** Some of the feed has been missed, so the copies that are under way must begin again. */
+    public void onSkip() {
+        running.forEach(job -> job.hasMissedFeed = true);
     }
 
     public void clear() {
@@ -82,6 +87,7 @@ public final class BookCopies {
         /** Null once it is over. */
         private BookCopy copy;
 
+        private boolean hasMissedFeed;
         private boolean started;
         private int startedFor;
         private int waiters;
@@ -121,8 +127,9 @@ public final class BookCopies {
             if (!isWanted()) {
                 return;
             }
-            boolean complete = copy.add(BookRange.Contents.decode(answer, offset, length));
-            if (copy.isDamaged()) {
+            boolean complete = !hasMissedFeed && copy.add(BookRange.Contents.decode(answer, offset, length));
+            if (hasMissedFeed || copy.isDamaged()) {
+                hasMissedFeed = false;
                 copy = new BookCopy(copy.instrumentId, copy.byOrder);
                 askForNextRange();
             } else if (complete) {
