@@ -30,8 +30,8 @@ class PlantedBugsTest {
         OUTPUT_BEFORE_CERTIFICATION(
                 "cluster/replica",
                 "replica/host/RoleHost",
-                "long certified = line.standing().certified();",
-                "long certified = line.standing().applied();",
+                "line.standing().certified()",
+                "line.standing().applied()",
                 "is not"),
         ONE_WITNESS_IS_ENOUGH(
                 "cluster/replica", "replica/certify/Certifier", "votes >= majority()", "votes >= 1", "wrong chain"),
@@ -68,7 +68,7 @@ class PlantedBugsTest {
                 "",
                 "stuck"),
         READERS_KEPT_ACROSS_A_GAP(
-                "frontend/common", "frontend/common/FrontEnd", "if (started) {", "if (false) {", "came in place of"),
+                "frontend/common", "frontend/common/FrontEnd", "FrontEnd.this.onSkip();", "", "came in place of"),
         CHECKSUM_IGNORED("cluster/delivery", "delivery/Frame", "bytes.getInt(length) == checksum()", "true", "is not"),
         DESKS_FORGOTTEN_BY_A_NEW_REPLICA(
                 "roles/gateway",
