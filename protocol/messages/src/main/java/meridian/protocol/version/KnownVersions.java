@@ -20,6 +20,7 @@ import meridian.protocol.sbe.FixRequestEncoder;
 import meridian.protocol.sbe.FollowedThroughEncoder;
 import meridian.protocol.sbe.InstrumentAmendedEncoder;
 import meridian.protocol.sbe.InstrumentReportEncoder;
+import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.MarginQueryEncoder;
 import meridian.protocol.sbe.MarginReportEncoder;
@@ -29,6 +30,7 @@ import meridian.protocol.sbe.MoveFundsEncoder;
 import meridian.protocol.sbe.OnceEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.OpenSubAccountEncoder;
+import meridian.protocol.sbe.OrderFilledEncoder;
 import meridian.protocol.sbe.OrderQueryEncoder;
 import meridian.protocol.sbe.OrderRenamedEncoder;
 import meridian.protocol.sbe.OrderReportEncoder;
@@ -182,6 +184,11 @@ public final class KnownVersions {
             // Icebergs in auctions.
             .withState("auction.hidden0")
             .withState("auction.hidden1")
+            // What a fill was settled at.
+            .withFields(OrderFilledEncoder.TEMPLATE_ID, OrderFilledEncoder.notionalEncodingOffset())
+            // The order of deleveraging.
+            .withFields(LiquidateEncoder.TEMPLATE_ID, LiquidateEncoder.lineEncodingOffset())
+            .withState("holderInLine")
             // A parent's block.
             .withState("subAccount.blockedWithParent");
 
