@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import meridian.frontend.common.Cursor;
 import meridian.frontend.feeds.snapshot.BookCopies;
+import meridian.frontend.feeds.snapshot.BookCopy;
 import meridian.frontend.feeds.snapshot.FeedMessage;
 import org.agrona.DirectBuffer;
 
@@ -15,6 +17,8 @@ final class Conflation {
 
     /** A popular book has thousands of subscribers, and the feeds that leave nothing out must not wait for all their writes. */
     private static final int SUBSCRIBERS_PER_TURN = 32;
+
+    private static final int NO_ACCOUNT = 0;
 
     private final BookCopies copies;
     private final ConflatedBook[] books = new ConflatedBook[Feeds.MAX_INSTRUMENT_ID + 1];
@@ -27,6 +31,9 @@ final class Conflation {
     private final Queue<ConflatedBook> resting = new ArrayDeque<>();
 
     private final Queue<Subscription> untold = new ArrayDeque<>();
+    private long untoldSinceVenueNanos;
+    private long venueNanos;
+    private int reloading;
 
     Conflation(BookCopies copies) {
         this.copies = copies;
@@ -37,10 +44,7 @@ final class Conflation {
         if (books[instrumentId] == null) {
             ConflatedBook book = new ConflatedBook(instrumentId);
             books[instrumentId] = book;
-            book.copying = copies.copy(instrumentId, false, copy -> {
-                book.load(copy);
-                noteChange(book);
-            });
+            book.copying = copies.copy(instrumentId, false, copy -> load(book, copy));
         }
         books[instrumentId].users++;
         books[instrumentId].copying.join(owner);
@@ -70,7 +74,8 @@ final class Conflation {
     }
 
     /** Call it between records. */
-    int poll(long nowNanos, int turns) {
+    int poll(long nowNanos, long nowVenueNanos, int turns) {
+        venueNanos = nowVenueNanos;
         int most = turns * SUBSCRIBERS_PER_TURN;
         while (!resting.isEmpty() && nowNanos - resting.element().publishedAtNanos >= INTERVAL_NANOS) {
             ConflatedBook book = resting.remove();
@@ -80,6 +85,7 @@ final class Conflation {
         while (untold.size() < most && !due.isEmpty()) {
             ConflatedBook book = due.remove();
             book.publish(nowNanos);
+            untoldSinceVenueNanos = book.dueAtVenueNanos;
             untold.addAll(book.subscriptions);
             resting.add(book);
         }
@@ -90,13 +96,46 @@ final class Conflation {
         return told;
     }
 
+    /** About the venue time of the oldest change that still waits to be put before its subscribers. */
+    long oldestUntoldNanos() {
+        if (reloading > 0) {
+            return Cursor.UNKNOWN_AGE;
+        }
+        if (untold.isEmpty() && due.isEmpty()) {
+            return Cursor.NOTHING_UNSENT;
+        }
+        return (untold.isEmpty() ? due.element().dueAtVenueNanos : untoldSinceVenueNanos) - INTERVAL_NANOS;
+    }
+
+    /** Some of the feed has been missed, so every book is copied again. */
+    void onSkip() {
+        for (ConflatedBook book : books) {
+            if (book != null && book.isLoaded()) {
+                book.unload();
+                reloading++;
+                copies.copy(book.instrumentId, false, copy -> {
+                            reloading--;
+                            load(book, copy);
+                        })
+                        .join(NO_ACCOUNT);
+            }
+        }
+    }
+
+    private void load(ConflatedBook book, BookCopy copy) {
+        book.load(copy);
+        noteChange(book);
+    }
+
     void clear() {
+        reloading = 0;
         Arrays.fill(books, null);
     }
 
     private void noteChange(ConflatedBook book) {
         if (!book.queued && book.number() > book.publishedNumber()) {
             book.queued = true;
+            book.dueAtVenueNanos = venueNanos;
             due.add(book);
         }
     }
