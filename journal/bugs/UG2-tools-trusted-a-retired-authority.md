@@ -14,8 +14,10 @@ The venue's own clients followed the list of revoked keys, but read the authorit
 
 ## Fix
 
-They follow both files, and end a link whose key is from a retired authority. They cannot tell a thief's from an honest one that is older than the new keys, so each connects again once when an authority is retired.
+They follow both files, so a retired authority's key passes no handshake. A standby that was opened to such a key is given up at its next heartbeat, before it can be sent a password.
+
+The first fix ended every link to such a key. `KeyChangeTest` refused that, since clients are promised that they keep their connections.
 
 ## Test
 
-`ToolRevocationTest.aWebServerFollowsTheAuthoritiesAndLeavesAKeyOfARetiredOne`, which was seen to fail without the fix.
+`ToolRevocationTest.aWebServerFollowsTheAuthoritiesAndRefusesAKeyOfARetiredOne`, whose first form was seen to fail without the fix. Giving up the standby has no test.

@@ -57,7 +57,7 @@ class ToolRevocationTest implements LinkHandler {
     }
 
     @Test
-    void aWebServerFollowsTheAuthoritiesAndLeavesAKeyOfARetiredOne(@TempDir Path directory) {
+    void aWebServerFollowsTheAuthoritiesAndRefusesAKeyOfARetiredOne(@TempDir Path directory) {
         ClusterConfig cluster = new ClusterLayout(directory)
                 .nodes(NodeRole.RELAY, 1)
                 .nodes(NodeRole.MATCHING, 1)
@@ -69,13 +69,16 @@ class ToolRevocationTest implements LinkHandler {
         try (Network thief = new NettyNetwork(ClusterTls.forNode(cluster, "relay-1"));
                 Network web = new NettyNetwork(ClusterTls.forClient(cluster))) {
             thief.listen(oldPort, Wire.SOUP, this);
-            web.connect(oldPort, Wire.SOUP, this);
+            Link before = web.connect(oldPort, Wire.SOUP, this);
             pollUntil(() -> opened == 2, thief, web);
 
             KeyMaker.addAuthorities(cluster);
             KeyMaker.makeMissing(cluster, List.of());
             KeyMaker.retireOldAuthorities(cluster);
+            pollUntil(before::hasRetiredKey, thief, web);
+            web.connect(oldPort, Wire.SOUP, this);
             pollUntil(() -> closed, thief, web);
+            assertThat(opened).isEqualTo(2);
 
             try (Network renewed = new NettyNetwork(ClusterTls.forNode(cluster, "matching-1"))) {
                 renewed.listen(newPort, Wire.SOUP, this);

@@ -229,6 +229,10 @@ final class GatewayConnection implements LinkHandler {
                 end("it no longer answers");
                 return;
             }
+            if (login == null && link.hasRetiredKey()) {
+                end("its key is from a retired authority");
+                return;
+            }
             send(HEARTBEAT);
         }
         link.flush();

@@ -29,10 +29,11 @@ final class ToolKeys implements Supplier<Trust> {
                 throw new CertificateException(
                         "the key of " + server.getSubjectX500Principal().getName() + " is revoked");
             }
-            if (!KeyRing.isFrom(authorities, server)) {
-                throw new CertificateException(
-                        "the key of " + server.getSubjectX500Principal().getName() + " is from a retired authority");
-            }
+        }
+
+        @Override
+        public boolean trustsSignerOf(X509Certificate server) {
+            return KeyRing.isFrom(authorities, server);
         }
     }
 

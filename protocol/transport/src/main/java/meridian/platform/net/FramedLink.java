@@ -96,7 +96,8 @@ abstract class FramedLink extends BatchingLink {
         }
     }
 
-    final boolean hasRetiredKey() {
+    @Override
+    public final boolean hasRetiredKey() {
         return tls != null && tls.hasRetiredKey();
     }
 

@@ -80,4 +80,9 @@ public interface Link {
     void attach(Object attachment);
 
     Object attachment();
+
+    /** Whether the authority of the other end's key has been retired since the handshake. */
+    default boolean hasRetiredKey() {
+        return false;
+    }
 }

@@ -166,7 +166,7 @@ public class NettyClientNetwork implements ClientNetwork {
             checkedAgainst = tls.trust();
             for (FramedLink link : List.copyOf(links)) {
                 link.checkPeer();
-                if (link.hasRetiredKey()) {
+                if (link.wire == Wire.PEER && link.hasRetiredKey()) {
                     retired.add(link, System.nanoTime());
                 }
             }

@@ -68,6 +68,9 @@ public final class Tls {
     /** Does nothing unless these keys come with a list of revoked ones. */
     public void requireUnrevoked(X509Certificate server) throws CertificateException {
         trust().requireUnrevoked(server);
+        if (!trust().trustsSignerOf(server)) {
+            throw new CertificateException("its key is from a retired authority");
+        }
     }
 
     Trust trust() {

@@ -267,9 +267,7 @@ final class TlsLayer {
     }
 
     boolean hasRetiredKey() {
-        return link.wire == Wire.PEER
-                && peerCertificate != null
-                && !link.network.tls().trust().trustsSignerOf(peerCertificate);
+        return peerCertificate != null && !link.network.tls().trust().trustsSignerOf(peerCertificate);
     }
 
     int peerId() {
