@@ -13,8 +13,12 @@ public interface Asker {
         return 0;
     }
 
-    /** In place of an answer: the oldest that any replica has, or 0 if one that might help has not answered in time. */
-    default void onRefused(long oldestKept) {}
+    /**
+     * In place of an answer: the oldest that any replica has, of those that have answered.
+     *
+     * @param byAll false if one that might help has not answered in time
+     */
+    default void onRefused(long oldestKept, boolean byAll) {}
 
     /** Once this is false the question may be withdrawn, so that it costs the replicas no more. */
     default boolean isWanted() {

@@ -37,9 +37,6 @@ final class OpenQuestions {
         /** Null until the first refusal. Then it has the replicas that may still help. */
         List<NodeConfig> awaited;
 
-        /** Those of them that have declined a connection. They are tried again until the time is up. */
-        List<NodeConfig> declining;
-
         long oldestKept = Long.MAX_VALUE;
 
         Open(long id, long leastSequence, int topic, DirectBuffer body, Asker asker) {
@@ -77,17 +74,11 @@ final class OpenQuestions {
     private final Source[] sources;
     private final ThirdLink third;
 
-    /**
-     * A replica that declines connections may be dead or behind a firewall. For responses and reports it is waited for. A
-     * subscriber needs only a new snapshot, and must not be left without a feed for as long as a replica is down.
-     */
-    private final boolean replaceable;
-
     private long lastId;
     private long reviewedNanos;
 
-    OpenQuestions(List<NodeConfig> replicas, Source[] sources, ThirdLink third, boolean replaceable) {
-        this.replaceable = replaceable;
+    OpenQuestions(List<NodeConfig> replicas, Source[] sources, ThirdLink third) {
+
         this.replicas = replicas;
         this.sources = sources;
         this.third = third;
@@ -132,15 +123,15 @@ final class OpenQuestions {
         }
         if (question.awaited == null) {
             question.awaited = new ArrayList<>(replicas);
-            question.declining = new ArrayList<>();
+
             question.sinceNanos = nowNanos;
-            pursue(question, null, nowNanos);
+            pursue(question, nowNanos);
         }
         question.awaited.remove(from.replica);
         question.oldestKept = Math.min(question.oldestKept, oldestKept);
         if (question.awaited.isEmpty()) {
             open.remove(question.id).withdraw();
-            question.asker.onRefused(question.oldestKept);
+            question.asker.onRefused(question.oldestKept, true);
         } else {
             putToAll(question);
         }
@@ -151,7 +142,7 @@ final class OpenQuestions {
             return;
         }
         reviewedNanos = nowNanos;
-        NodeConfig notRunning = replaceable ? third.takeOneThatHungUp(nowNanos) : null;
+
         List<Open> refused = null;
         for (var questions = open.values().iterator(); questions.hasNext(); ) {
             Open question = questions.next();
@@ -159,7 +150,7 @@ final class OpenQuestions {
             if (!question.asker.isWanted()) {
                 question.withdraw();
                 questions.remove();
-            } else if (question.awaited != null && !pursue(question, notRunning, nowNanos)) {
+            } else if (question.awaited != null && !pursue(question, nowNanos)) {
                 question.withdraw();
                 questions.remove();
                 refused = refused == null ? new ArrayList<>() : refused;
@@ -176,16 +167,14 @@ final class OpenQuestions {
         }
         // Last, since whoever is told may ask again at once.
         if (refused != null) {
-            refused.forEach(question -> question.asker.onRefused(
-                    question.declining.containsAll(question.awaited) ? question.oldestKept : 0));
+            refused.forEach(question -> question.asker.onRefused(question.oldestKept, false));
         }
     }
 
     /** Returns whether a question that has been refused is worth keeping open. */
-    private boolean pursue(Open question, NodeConfig notRunning, long nowNanos) {
-        if (question.awaited.remove(notRunning)) {
-            question.awaited.add(notRunning); // Any other is tried first.
-            question.declining.add(notRunning);
+    private boolean pursue(Open question, long nowNanos) {
+        if (third.source() != null && third.source().isClosed() && question.awaited.remove(third.source().replica)) {
+            question.awaited.add(third.source().replica); // Any other is tried first.
         }
         for (NodeConfig replica : question.awaited) {
             if (!isServing(replica, sources[0]) && !isServing(replica, sources[sources.length - 1])) {

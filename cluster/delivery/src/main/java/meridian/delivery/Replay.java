@@ -17,7 +17,8 @@ public record Replay(int key, long from, int limit) {
 
     private static final int LIMIT = 4;
     private static final int FROM = 8;
-    private static final int BYTES = 16;
+    /** A byte here says that the asker understands a doubtful verdict. Replicas of release 0.4.0 do not look at it. */
+    private static final int TAKES_DOUBT = 16;
 
     /** Hears the messages, and then exactly one end. */
     public interface Reader extends MessageHandler {
@@ -27,6 +28,11 @@ public record Replay(int key, long from, int limit) {
         /** The first message is known not to be had just now. */
         default void onOutOfReach() {
             onEnd();
+        }
+
+        /** All who have answered have dropped it, an archive among them. One that is out of reach may still have it. */
+        default void onLikelyGone(long oldestInReach) {
+            onOutOfReach();
         }
 
         /** The first message asked for is no longer retained anywhere. */
@@ -65,12 +71,17 @@ public record Replay(int key, long from, int limit) {
         probe.answer(new UnsafeBuffer(new byte[OUT_OF_REACH_BYTES]), 0, OUT_OF_REACH_BYTES);
     }
 
+    /** In place of the verdict, for {@link Reader#onLikelyGone}. It is 0 if the asker would not understand it. */
+    public static long doubtfulVerdict(Question question, long oldestInReach) {
+        return question.body().capacity() > TAKES_DOUBT ? -oldestInReach : 0;
+    }
+
     public static Replay decode(DirectBuffer body) {
         return new Replay(body.getInt(0), body.getLong(FROM), body.getInt(LIMIT));
     }
 
     DirectBuffer encode() {
-        UnsafeBuffer body = new UnsafeBuffer(new byte[BYTES]);
+        UnsafeBuffer body = new UnsafeBuffer(new byte[TAKES_DOUBT + 1]);
         body.putInt(0, key);
         body.putInt(LIMIT, limit);
         body.putLong(FROM, from);
@@ -79,6 +90,8 @@ public record Replay(int key, long from, int limit) {
 
     Asker askerFor(Reader reader) {
         return new Asker() {
+            private boolean isInDoubt;
+
             @Override
             public long extraPatienceNanos() {
                 return limit * PATIENCE_NANOS_PER_MESSAGE;
@@ -99,13 +112,14 @@ public record Replay(int key, long from, int limit) {
             /** One that has been running for longer may still have in memory what the archive has dropped. */
             @Override
             public long oldestKeptIfRefusal(DirectBuffer answer, int offset) {
-                return answer.getLong(offset);
+                isInDoubt |= answer.getLong(offset) < 0;
+                return Math.abs(answer.getLong(offset));
             }
 
             @Override
-            public void onRefused(long oldestKept) {
-                if (oldestKept == 0) {
-                    reader.onOutOfReach();
+            public void onRefused(long oldestKept, boolean byAll) {
+                if (isInDoubt || !byAll) {
+                    reader.onLikelyGone(oldestKept);
                 } else {
                     reader.onGone(oldestKept);
                 }

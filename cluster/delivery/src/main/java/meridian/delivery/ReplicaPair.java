@@ -115,7 +115,7 @@ public final class ReplicaPair {
         reviewedNanos = clock.nanoTime();
         advancedNanos = reviewedNanos - STALLED_NANOS;
         sources = new Source[Math.min(2, replicas.size())];
-        questions = new OpenQuestions(replicas, sources, third, role == NodeRole.MARKETDATA);
+        questions = new OpenQuestions(replicas, sources, third);
         for (int place = 0; place < sources.length; place++) {
             dial(place);
         }

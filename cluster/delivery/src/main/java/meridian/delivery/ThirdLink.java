@@ -46,16 +46,6 @@ final class ThirdLink {
         return source != null && source.isServing() && !hasServed;
     }
 
-    /** The replica that has just declined the connection, or null. One that is paused or cut off stays silent until the attempt times out. */
-    NodeConfig takeOneThatHungUp(long nowNanos) {
-        if (source == null || !source.isClosed() || source.silentNanos(nowNanos) < REDIAL_NANOS) {
-            return null;
-        }
-        NodeConfig replica = hasServed || source.silentNanos(nowNanos) > SILENT_NANOS ? null : source.replica;
-        close();
-        return replica;
-    }
-
     void poll(long nowNanos) {
         if (source == null) {
             return;

@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sequence here has one record each millisecond, and each record has one message. */
 class ReplicaPairTest {
@@ -370,7 +369,7 @@ class ReplicaPairTest {
 
         third().node.process().kill();
 
-        assertThat(replayFrom(5)).containsExactly("gone before 100");
+        assertThat(replayFrom(5)).containsExactly("likely gone before 100");
     }
 
     @Test
@@ -386,9 +385,6 @@ class ReplicaPairTest {
 
     /** The replica runs on with all its messages, and its connections are declined as by a firewall that resets them. */
     @Test
-    @ExpectedToFail(
-            value = "R21: a replica of market data that declines connections counts as having refused",
-            withExceptions = AssertionError.class)
     void aFeedIsNotGoneWhileAReplicaThatDeclinesConnectionsHasIt() {
         startAgainForMarketData();
         FakeReplica keeper = third();
@@ -413,6 +409,15 @@ class ReplicaPairTest {
     private List<String> replayFrom(long from) {
         List<String> heard = new ArrayList<>();
         pair.replay(new Replay(1, from, 1), new Replay.Reader() {
+            @Override
+            public void onLikelyGone(long oldestInReach) {
+                if (role == NodeRole.MARKETDATA) {
+                    heard.add("likely gone before " + oldestInReach);
+                } else {
+                    Replay.Reader.super.onLikelyGone(oldestInReach);
+                }
+            }
+
             @Override
             public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
                 heard.add("message " + number);

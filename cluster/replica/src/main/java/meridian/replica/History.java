@@ -57,6 +57,11 @@ public interface History {
         /** This read is over. If it brought nothing, the output cannot be had just now; ask again shortly. */
         void onEnd();
 
+        /** One archive has dropped the first message, and another cannot say just now. */
+        default void onLikelyGone(long oldestInReach) {
+            onEnd();
+        }
+
         /** The first message asked for is no longer retained anywhere. */
         void onGone(long oldestRetained);
 

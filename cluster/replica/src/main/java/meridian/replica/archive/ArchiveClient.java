@@ -107,7 +107,9 @@ public final class ArchiveClient implements AutoCloseable {
             }
         }
         waiting.remove();
-        if (read.uncertain) {
+        if (read.uncertain && read.droppedByOne) {
+            read.reader.onLikelyGone(read.oldest);
+        } else if (read.uncertain) {
             read.reader.onEnd();
         } else {
             read.reader.onGone(read.oldest);
@@ -148,6 +150,7 @@ public final class ArchiveClient implements AutoCloseable {
         int first;
         int asked;
         boolean uncertain;
+        boolean droppedByOne;
 
         Read(Channel channel, int key, ArchiveQuestion question, History.Reader reader, long oldest) {
             this.channel = channel;
@@ -224,6 +227,7 @@ public final class ArchiveClient implements AutoCloseable {
             }
             if (kind == ArchiveAnswer.GONE) {
                 read.oldest = Math.min(read.oldest, number);
+                read.droppedByOne = true;
             } else {
                 read.uncertain = true;
             }

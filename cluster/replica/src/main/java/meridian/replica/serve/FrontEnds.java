@@ -237,6 +237,17 @@ public final class FrontEnds {
                     }
 
                     @Override
+                    public void onLikelyGone(long oldestInReach) {
+                        long verdict =
+                                channel == Channel.RESPONSE ? 0 : Replay.doubtfulVerdict(question, oldestInReach);
+                        if (verdict == 0) {
+                            onEnd();
+                        } else {
+                            result.answer(question, verdict);
+                        }
+                    }
+
+                    @Override
                     public void onGone(long oldestRetained) {
                         result.answer(question, oldestRetained);
                     }

@@ -17,14 +17,21 @@ final class ExpiredNumbers {
     /** The oldest retained number that is being looked into, or 0. The cursor is beyond it if that has expired meanwhile. */
     private long askedAbout;
 
+    // The last range that may have a report. It is asked about for as long as an absent node may have that.
+    private long reportFrom;
+    private long reportBefore;
+
     ExpiredNumbers(Cursor cursor) {
         this.cursor = cursor;
     }
 
     /** About the numbers from the first up to, but not including, the oldest that is retained. */
     Finding lookInto(long first, long oldestRetained, long nowNanos) {
-        long next = Math.max(cursor.next() + 1, cursor.oldestRetained());
-        if (oldestRetained != askedAbout || cursor.oldestRetained() != 0) {
+        if (first == reportFrom && oldestRetained == reportBefore) {
+            return Finding.MAYBE_A_REPORT;
+        }
+        long next = Math.max(cursor.next() + 1, cursor.oldestInReach());
+        if (oldestRetained != askedAbout || cursor.oldestInReach() != 0) {
             cursor.stop();
             cursor.seek(oldestRetained != askedAbout ? oldestRetained : next);
             askedAbout = oldestRetained;
@@ -37,6 +44,8 @@ final class ExpiredNumbers {
         boolean noReport =
                 run != null && number - ClearingStream.sinceLastReport(run.bytes(), run.offset(number)) <= first;
         stop();
+        reportFrom = noReport ? 0 : first;
+        reportBefore = oldestRetained;
         return noReport ? Finding.NO_REPORT : Finding.MAYBE_A_REPORT;
     }
 

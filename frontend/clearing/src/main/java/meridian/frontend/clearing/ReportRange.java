@@ -1,5 +1,6 @@
 package meridian.frontend.clearing;
 
+import java.util.concurrent.TimeUnit;
 import meridian.delivery.topics.ReportCount;
 import meridian.frontend.common.ClientConnection;
 import meridian.frontend.common.Cursor;
@@ -15,6 +16,8 @@ import org.agrona.DirectBuffer;
 final class ReportRange {
     /** So many messages are read one by one, in a cycle or in place of searching further. */
     private static final int SHORT_RUN = 256;
+
+    private static final long REST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     @FunctionalInterface
     interface Receiver {
@@ -36,6 +39,12 @@ final class ReportRange {
 
     private Cursor cursor;
 
+    /** Whether it has passed over numbers that an absent node may have. No report can then be called expired. */
+    private boolean isInDoubt;
+
+    private boolean rests;
+    private long restsSinceNanos;
+
     /** The range may be empty, and must not go beyond the count. */
     ReportRange(ClientConnection connection, ReportCount count, long first, long last) {
         this.connection = connection;
@@ -44,8 +53,13 @@ final class ReportRange {
         next = first;
         stream = Engine.newStream(count.firmId());
         stream.hasReached(count.lastNumber());
-        low = first;
-        high = count.lastNumber() - (count.lastReportNumber() - first);
+        beginSearch();
+    }
+
+    private void beginSearch() {
+        isInDoubt = false;
+        low = next;
+        high = count.lastNumber() - (count.lastReportNumber() - next);
         cursor = new Cursor(connection, stream, guess());
     }
 
@@ -59,13 +73,21 @@ final class ReportRange {
     }
 
     int poll(long nowNanos, Receiver receiver) {
+        rests &= nowNanos - restsSinceNanos < REST_NANOS;
         int steps = 0;
-        while (steps < SHORT_RUN && !isDone() && oldestRetained == 0) {
+        while (!rests && steps < SHORT_RUN && !isDone() && oldestRetained == 0) {
             MessageRun run = cursor.fetch(nowNanos);
             if (!(isSearching() ? narrow(run) : read(run, receiver))) {
                 break;
             }
             steps++;
+        }
+        if (oldestRetained != 0 && isInDoubt) {
+            oldestRetained = 0;
+            rests = true;
+            restsSinceNanos = nowNanos;
+            cursor.stop();
+            beginSearch();
         }
         return steps;
     }
@@ -82,6 +104,11 @@ final class ReportRange {
         return isSearching() ? high - Math.min(stride, (high - low) / 2) : low;
     }
 
+    private long passExpired() {
+        isInDoubt |= cursor.oldestRetained() == 0;
+        return Math.max(cursor.next() + 1, cursor.oldestInReach());
+    }
+
     /** Returns false if it has to wait. */
     private boolean narrow(MessageRun run) {
         long number = cursor.next();
@@ -89,8 +116,8 @@ final class ReportRange {
             long reportsBeyond = ClearingStream.reportNumber(run.bytes(), run.offset(number)) - next;
             high = reportsBeyond >= 0 ? number - reportsBeyond : high;
             low = reportsBeyond < 0 ? number - reportsBeyond : low;
-        } else if (cursor.oldestRetained() != 0) {
-            low = Math.max(number + 1, cursor.oldestRetained());
+        } else if (cursor.oldestInReach() != 0) {
+            low = passExpired();
         } else {
             return false;
         }
@@ -106,8 +133,8 @@ final class ReportRange {
         if (run == null) {
             if (!cursor.isBehind()) {
                 oldestRetained = count.lastReportNumber() + 1;
-            } else if (cursor.oldestRetained() != 0) {
-                cursor.seek(Math.max(number + 1, cursor.oldestRetained()));
+            } else if (cursor.oldestInReach() != 0) {
+                cursor.seek(passExpired());
             }
             return false;
         }

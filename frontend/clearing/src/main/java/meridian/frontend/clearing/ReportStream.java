@@ -333,7 +333,7 @@ final class ReportStream {
             }
             sent++;
         }
-        if (resendThrough > 0 && cursor.oldestRetained() > cursor.next() && mayPassExpired(nowNanos)) {
+        if (resendThrough > 0 && cursor.oldestInReach() > cursor.next() && mayPassExpired(nowNanos)) {
             return sent;
         }
         if (cursor.oldestRetained() != 0) {
@@ -350,9 +350,9 @@ final class ReportStream {
     /** Gap-fills what is no longer retained if it was only session messages. Returns false once it is known that it cannot. */
     private boolean mayPassExpired(long nowNanos) {
         long first = cursor.next();
-        ExpiredNumbers.Finding finding = expired.lookInto(first, cursor.oldestRetained(), nowNanos);
+        ExpiredNumbers.Finding finding = expired.lookInto(first, cursor.oldestInReach(), nowNanos);
         if (finding == ExpiredNumbers.Finding.NO_REPORT) {
-            long last = Math.min(cursor.oldestRetained() - 1, resendThrough);
+            long last = Math.min(cursor.oldestInReach() - 1, resendThrough);
             writer.sendGapFill(first - era.base(), last + 1 - era.base(), true);
             onSent(last, nowNanos);
         }

@@ -37,6 +37,7 @@ public final class Cursor {
     private long endedAtNanos;
     private long retryNanos;
     private long oldestRetained;
+    private long oldestInReach;
 
     /** @param next may be a number that the stream has not reached */
     public Cursor(ClientConnection connection, SharedStream stream, long next) {
@@ -54,7 +55,7 @@ public final class Cursor {
             stop();
         }
         next = number;
-        oldestRetained = 0;
+        oldestRetained = oldestInReach = 0;
     }
 
     /** Whether there may be a message to send. */
@@ -79,6 +80,11 @@ public final class Cursor {
     /** Not 0 once the next message has been found to be no longer retained. */
     public long oldestRetained() {
         return oldestRetained;
+    }
+
+    /** Likewise, but also while a node that may have the message is out of reach. The cursor then goes on asking for it. */
+    public long oldestInReach() {
+        return oldestRetained != 0 ? oldestRetained : oldestInReach;
     }
 
     /** Returns a run that holds the next message, valid until the network is polled, or null if it cannot be had just now. */
@@ -196,6 +202,7 @@ public final class Cursor {
 
         @Override
         public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
+            oldestInReach = number == next ? 0 : oldestInReach;
             run = run == null ? connection.replayTurns.emptyRun(this) : run;
             run.append(number, message, offset, length, stream.encoding);
         }
@@ -210,6 +217,14 @@ public final class Cursor {
             }
             retryNanos = holds(from) ? 0 : Math.min(2 * retryNanos + FIRST_RETRY_NANOS, LONGEST_RETRY_NANOS);
             connection.serveSoon();
+        }
+
+        @Override
+        public void onLikelyGone(long oldest) {
+            onEnd();
+            if (next == askedFrom) {
+                oldestInReach = oldest;
+            }
         }
 
         @Override

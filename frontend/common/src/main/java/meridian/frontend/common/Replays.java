@@ -164,6 +164,14 @@ final class Replays {
         }
 
         @Override
+        public void onLikelyGone(long oldestInReach) {
+            messagesAsked -= messages;
+            if (reader.isWanted()) {
+                reader.onLikelyGone(oldestInReach);
+            }
+        }
+
+        @Override
         public void onGone(long oldestRetained) {
             messagesAsked -= messages;
             if (reader.isWanted()) {

@@ -37,7 +37,10 @@ final class FullSubscription extends Subscription {
     @Override
     boolean send(long nowNanos) {
         boolean sent = snapshot != null ? sendSnapshot() : sendFeed(nowNanos);
-        if (cursor.oldestRetained() != 0) {
+        if (cursor.oldestInReach() != 0) {
+            // A snapshot will do instead, so no absent node is waited for. With 0, the refusal leaves open whether that
+            // has the message.
+
             subscriber.refuse(instrumentId, RefusalReason.NoLongerRetained, cursor.oldestRetained());
             subscriber.end(instrumentId);
         } else if (snapshot != null || cursor.isBehind()) {

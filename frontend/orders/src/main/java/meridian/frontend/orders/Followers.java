@@ -97,7 +97,7 @@ final class Followers {
         }
 
         @Override
-        public void onRefused(long oldestKept) {
+        public void onRefused(long oldestKept, boolean byAll) {
             connection.close(
                     Code.GONE, 0, "the account's response " + claim.firstResponse() + " is too old to follow from");
         }

@@ -61,6 +61,26 @@ class DropCopyTest extends DropCopyScene {
     }
 
     @Test
+    void alsoWhileAnArchiveIsAway() {
+        venue.replicas.forEach(replica -> replica.lacksAnArchive = true);
+
+        aFirmWhoseLastFillIsOlderThanTheArchiveStartsAgainFromIt();
+    }
+
+    @Test
+    void butAFillThatItMayHaveIsWaitedFor() {
+        logOnThreeTimesAndRetainFrom(5);
+        venue.replicas.forEach(replica -> replica.lacksAnArchive = true);
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 2));
+        venue.run(700);
+        firm.expect("6 A");
+
+        venue.replicas.forEach(replica -> replica.oldestRetained = 1);
+        venue.run(300);
+        assertThat(firm.heard).first().asString().startsWith("2 ").doesNotStartWith("2 4");
+    }
+
+    @Test
     void andSoDoesAnEngineButNeverPastAFill() {
         logOnThreeTimesAndRetainFrom(5);
 

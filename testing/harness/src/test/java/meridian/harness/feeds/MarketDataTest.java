@@ -497,6 +497,21 @@ class MarketDataTest {
         awaitEnd(subscriber, 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatOnlyAnAbsentNodeMayHaveIsRefusedWithoutNamingTheOldest(boolean isAnArchive) {
+        venue.replicas.forEach(replica -> replica.oldestRetained = 500);
+        if (isAnArchive) {
+            venue.replicas.forEach(replica -> replica.lacksAnArchive = true);
+        } else {
+            venue.replicas.get(0).fence();
+        }
+        client.subscribe(1, BookView.Orders, 499);
+        venue.run(1_000);
+
+        assertThat(subscriber.refusals).containsExactly("1 NoLongerRetained 0");
+    }
+
     @Test
     void whatCannotBeHadIsRefusedWithAReason() {
         venue.replicas.forEach(replica -> replica.oldestRetained = 500);

@@ -199,6 +199,24 @@ class ReportRecoveryTest extends DropCopyScene {
         venue.trade(10, 11, 1, MID, 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatIsKeptIsFetchedWhileANodeIsAwayAndNothingIsCalledExpired(boolean isAnArchive) {
+        tradeInBursts();
+        long gone = ClearingStream.reportNumber(
+                venue.stream(Channel.CLEARING, FIRM).get(39_999).message(), 0);
+        venue.replicas.forEach(replica -> replica.oldestRetained = 40_001);
+        if (isAnArchive) {
+            venue.replicas.forEach(replica -> replica.lacksAnArchive = true);
+        } else {
+            venue.replicas.get(0).fence();
+        }
+        ReportClient recovery = recovery(FIRM);
+
+        assertThat(fetch(recovery, gone + 1, gone + 1)).hasSize(1);
+        assertThatThrownBy(() -> fetch(recovery, gone, gone)).hasMessageContaining("archives are away");
+    }
+
     @Test
     void whatHasExpiredIsRefusedWithTheOldestNumberThatIsLeft() {
         tradeInBursts();

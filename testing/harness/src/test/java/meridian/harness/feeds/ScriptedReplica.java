@@ -37,6 +37,7 @@ final class ScriptedReplica implements ReplicaContext, History {
     /** It shows in venue time and in the lag that it reports. A test applies a record that much later than it is meant to have been sequenced. */
     long lagNanos;
 
+    boolean lacksAnArchive;
     long oldestRetained = 1;
     IntPredicate isAtHand = key -> true;
     int submitted;
@@ -125,6 +126,10 @@ final class ScriptedReplica implements ReplicaContext, History {
         mostMessagesAsked = Math.max(mostMessagesAsked, messagesAsked);
         after(replaySteps, () -> {
             messagesAsked -= limit;
+            if (from < oldestRetained && lacksAnArchive) {
+                reader.onLikelyGone(oldestRetained);
+                return;
+            }
             if (from < oldestRetained) {
                 reader.onGone(oldestRetained);
                 return;

@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import meridian.protocol.sbe.Side;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.Long2LongHashMap;
 
 /** The copied queue at one price. An order that has left stays in its place, with no quantity. A copy of levels alone has one place, with order ID 0. */
 final class Level {
@@ -22,6 +24,12 @@ final class Level {
 
     /** For each part but the last of a level that came in parts: the feed's number when it was read, and the places so far. */
     private NavigableMap<Long, Integer> parts;
+
+    /** Null until an order is looked for. It then has each order's last place among those that {@link #earlierPlaces} covers. */
+    private Long2LongHashMap lastPlaces;
+
+    /** For each place, the one before it of the same order, or -1. */
+    private IntArrayList earlierPlaces;
 
     Level(Side side, long price) {
         this.side = side;
@@ -87,11 +95,18 @@ final class Level {
         reduce(lastPlace(orderId, places), orderId, quantity);
     }
 
-    /** From the back: an order that has rejoined is there more than once, and only its last place counts. */
+    /** An order that has rejoined is there more than once, and only its last place counts. */
     private int lastPlace(long orderId, int end) {
-        int place = end - 1;
-        while (place >= 0 && orderId(place) != orderId) {
-            place--;
+        if (lastPlaces == null) {
+            lastPlaces = new Long2LongHashMap(-1);
+            earlierPlaces = new IntArrayList();
+        }
+        for (int place = earlierPlaces.size(); place < places; place++) {
+            earlierPlaces.addInt((int) lastPlaces.put(orderId(place), place));
+        }
+        int place = (int) lastPlaces.get(orderId);
+        while (place >= end) {
+            place = earlierPlaces.getInt(place);
         }
         return place;
     }
