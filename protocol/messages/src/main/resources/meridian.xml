@@ -698,6 +698,7 @@
     <field name="firstUnseen" id="7" type="int64" sinceVersion="5"/>
     <field name="passwordMark" id="8" type="int64" sinceVersion="5"/>
     <field name="sendingTime" id="9" type="int64" sinceVersion="5"/>
+    <field name="tested" id="10" type="Flag" sinceVersion="5"/>
   </sbe:message>
   <sbe:message name="ClearingResume" id="76" sinceVersion="3">
     <field name="sessionId" id="1" type="int32"/>
@@ -1063,6 +1064,7 @@
     <field name="origin" id="11" type="int64" sinceVersion="4"/>
     <field name="bar" id="12" type="LogonBar" sinceVersion="5"/>
     <field name="setBack" id="13" type="int64" sinceVersion="5"/>
+    <field name="setBackBefore" id="14" type="int64" sinceVersion="5"/>
   </sbe:message>
   <!-- In the stream of a trader's FIX session. It has all that its FIX message needs, so any front end can send that again. -->
   <sbe:message name="FixOrderReport" id="187" sinceVersion="4">

@@ -13,6 +13,8 @@ import meridian.protocol.sbe.Flag;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.SystemTime;
 import quickfix.field.ClOrdID;
 import quickfix.field.MassCancelRequestType;
@@ -30,6 +32,7 @@ class FixDisconnectTest {
 
     private final Venue venue = new Venue(SEED, Layout.SPREAD, Fabric.Tap.NONE, UnaryOperator.identity());
     private final Simulation simulation = FixSheddingTest.open(venue);
+    private int ordersPlaced;
 
     @AfterEach
     void close() {
@@ -52,8 +55,10 @@ class FixDisconnectTest {
         }
     }
 
-    @Test
-    void evenIfItHasOnlyJustLoggedOn() throws Exception {
+    /** With its clock behind, its Logon is answered before the core has accepted it. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 60_000})
+    void evenIfItHasOnlyJustLoggedOn(long clockBehindMillis) throws Exception {
         setCancelOnDisconnect(Flag.No);
         long withIt;
         try (StockTrader trader = new StockTrader(venue, SESSION)) {
@@ -62,10 +67,34 @@ class FixDisconnectTest {
         }
         try (StockTrader killSwitch = new StockTrader(venue, SESSION, 1)) {
             killSwitch.isDone = true;
+            killSwitch.clockBehindMillis = clockBehindMillis;
             killSwitch.atLogon = () -> cancelAllAndHangUp(killSwitch);
             venue.scheduler.runFor(SECONDS.toNanos(3));
 
             assertThat(openOrders()).isEqualTo(withIt - 1);
+        }
+    }
+
+    @Test
+    void andEvenIfTheFirstDeskDoesNotAnswer() throws Exception {
+        setCancelOnDisconnect(Flag.No);
+        for (var desk : venue.machines(node -> node.is(NodeRole.ORDERS))) {
+            long withIt;
+            try (StockTrader trader = new StockTrader(venue, SESSION, 1)) {
+                withIt = placeAnOrder(trader);
+                trader.disconnect();
+            }
+            Runnable resume = desk.process().pause();
+            try (StockTrader killSwitch = new StockTrader(venue, SESSION, 1)) {
+                killSwitch.isDone = true;
+                killSwitch.atLogon = () -> cancelAllAndHangUp(killSwitch);
+
+                venue.scheduler.runFor(SECONDS.toNanos(4));
+
+                assertThat(openOrders()).isEqualTo(withIt - 1);
+            }
+            resume.run();
+            venue.scheduler.runFor(SECONDS.toNanos(1));
         }
     }
 
@@ -103,7 +132,7 @@ class FixDisconnectTest {
     /** Returns how many the venue then has. */
     private long placeAnOrder(StockTrader trader) {
         simulation.await(() -> Optional.of("no Logon").filter(why -> !trader.isLoggedOn()));
-        NewOrderSingle order = FixSheddingTest.order(0);
+        NewOrderSingle order = FixSheddingTest.order(ordersPlaced++);
         order.set(new TimeInForce(TimeInForce.GOOD_TILL_CANCEL));
         trader.submit(order);
         venue.scheduler.runFor(SECONDS.toNanos(2));

@@ -10,6 +10,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import meridian.platform.Clock;
@@ -48,10 +49,10 @@ import quickfix.fix44.Reject;
 final class StockTrader extends ApplicationAdapter implements LinkHandler, Responder, AutoCloseable {
     private static final Pattern CHECK_SUM = Pattern.compile("\00110=\\d{3}\001");
 
-    private record EngineTime(Clock clock) implements SystemTimeSource {
+    private record EngineTime(Clock clock, LongSupplier behindMillis) implements SystemTimeSource {
         @Override
         public long getTime() {
-            return NANOSECONDS.toMillis(clock.epochNanos());
+            return NANOSECONDS.toMillis(clock.epochNanos()) - behindMillis.getAsLong();
         }
 
         @Override
@@ -76,6 +77,8 @@ final class StockTrader extends ApplicationAdapter implements LinkHandler, Respo
     /** Whether the venue may end its connection. */
     boolean isDone;
 
+    long clockBehindMillis;
+
     Runnable atLogon = () -> {};
 
     StockTrader(Venue venue, int sessionId) throws ConfigError {
@@ -85,7 +88,7 @@ final class StockTrader extends ApplicationAdapter implements LinkHandler, Respo
     /** At any front end but the first, it resets the session's numbers. */
     StockTrader(Venue venue, int sessionId, int frontEnd) throws ConfigError {
         SimulatedProcess process = venue.clients.process();
-        SystemTime.setTimeSource(new EngineTime(process));
+        SystemTime.setTimeSource(new EngineTime(process, () -> clockBehindMillis));
         SessionID id = new SessionID("FIX.4.4", Integer.toString(sessionId), "MERIDIAN-ORDERS", "at" + frontEnd);
         SessionSettings settings = new SessionSettings();
         settings.setString(id, "ConnectionType", "initiator");

@@ -101,12 +101,11 @@ public final class ClearingFirms {
         boolean resets = isTraders && logon.resets() == Flag.Yes;
         boolean isInTurn =
                 !isTraders || logon.msgSeqNum() > session.received(); // Or its orders would be asked for again.
-        LogonBar bar = barTo(logon);
+        LogonBar bar = barTo(logon, resets);
         boolean repeatsNotice = bar == LogonBar.LossUnconfirmed;
         boolean accepted = (bar == LogonBar.None || repeatsNotice || (bar == LogonBar.HistoryLost && !resets))
                 && isValid(compId)
                 && (resets || (isInTurn && (fixed[0] == 0 || Arrays.equals(fixed, compId))));
-        long setBackMillis = 0;
         if (accepted) {
             if (isTraders || logon.fixesCompId() == Flag.Yes) {
                 session.setSenderCompId(compId);
@@ -115,6 +114,9 @@ public final class ClearingFirms {
                 session.setReceived(0);
                 session.setResumeLimit(0, 0);
                 state.fixOrigins.put(session.id(), nextNumber() - 1);
+                if (logon.tested() == Flag.Yes) {
+                    reports.numberReserved(session, 0); // The test has used this MsgSeqNum and the answer's.
+                }
             }
             if (session.resumeLimit() != 0 || (repeatsNotice && !resets)) {
                 reports.numberReserved(session, 0); // The gap makes an engine say which number it expects.
@@ -123,17 +125,21 @@ public final class ClearingFirms {
                 session.setReceived(Math.max(1, logon.msgSeqNum()) - 1);
             }
             session.setLogon(nextNumber());
-            setBackMillis =
-                    state.fixOrigins.onLogon(session.id(), logon.sendingTime(), millisSince(logon.sendingTime()));
+            state.fixOrigins.onLogon(
+                    session.id(),
+                    logon.sendingTime(),
+                    millisSince(logon.sendingTime()),
+                    logon.msgSeqNum(),
+                    session.received());
         }
-        reports.logonAnswered(session, logon.token(), accepted, bar, setBackMillis);
+        reports.logonAnswered(session, logon.token(), accepted, bar);
         if (accepted && resets && repeatsNotice) {
             leaveRoomForNotice();
         }
     }
 
     /** A Logon can be sequenced long after its front end has checked it, and after its engine has given up on it. */
-    private LogonBar barTo(ClearingLogonDecoder logon) {
+    private LogonBar barTo(ClearingLogonDecoder logon, boolean resets) {
         if (logon.firstUnseen() == 0) {
             return LogonBar.None;
         }
@@ -143,14 +149,25 @@ public final class ClearingFirms {
         if (session.logon() >= logon.firstUnseen()) {
             return LogonBar.Superseded;
         }
-        if (judgeOvertaken(logon.sendingTime())) {
-            return LogonBar.Overtaken;
-        }
-        // A trader's numbers cannot show what it has seen, since it may have reset them in what was lost.
+        LogonBar notice = noticeOfLoss();
+        boolean isOvertaken =
+                resets ? notice != LogonBar.HistoryLost && needsTest(logon) : judgeOvertaken(logon.sendingTime());
+        return isOvertaken ? LogonBar.Overtaken : notice;
+    }
+
+    /** A trader's numbers cannot show what it has seen, since it may have reset them in what was lost. */
+    private LogonBar noticeOfLoss() {
         if (!opened.speaksFix() || state.fixOrigins.firstLostReport(session.id()) == 0) {
             return LogonBar.None;
         }
         return state.fixOrigins.wasToldOfLoss(session.id()) ? LogonBar.LossUnconfirmed : LogonBar.HistoryLost;
+    }
+
+    /** A reset loses unread reports. So one that may be older than the last Logon waits until its engine has shown that it is still there. */
+    private boolean needsTest(ClearingLogonDecoder reset) {
+        return reset.tested() != Flag.Yes
+                && reset.sendingTime() > 0
+                && reset.sendingTime() <= state.fixOrigins.logonSentMillis(session.id());
     }
 
     /**

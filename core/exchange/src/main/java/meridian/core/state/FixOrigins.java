@@ -14,10 +14,22 @@ public final class FixOrigins extends DenseTable {
     private static final Column LOGON_SENT = LAYOUT.number("logonSentMillis");
     private static final Column LOGON_LAG = LAYOUT.number("logonLagMillis");
     private static final Column OVERTAKEN_LAG = LAYOUT.number("overtakenLagMillis");
+    private static final Column STEP_BEFORE = LAYOUT.unsigned("stepBefore", Long.SIZE - 1);
+    private static final Column LAG_BEFORE_STEP = LAYOUT.number("lagBeforeStepMillis");
+    /** Logons differ by less than this in the time that they take to be sequenced. */
+    private static final long LEAST_STEP_MILLIS = 250;
 
     FixOrigins(Store store, PassingState passing) {
         super(store, LAYOUT);
-        passing.add(this, FIRST_LOST_REPORT, TOLD_OF_LOSS, LOGON_SENT, LOGON_LAG, OVERTAKEN_LAG);
+        passing.add(
+                this,
+                FIRST_LOST_REPORT,
+                TOLD_OF_LOSS,
+                LOGON_SENT,
+                LOGON_LAG,
+                OVERTAKEN_LAG,
+                STEP_BEFORE,
+                LAG_BEFORE_STEP);
     }
 
     public long of(int session) {
@@ -51,13 +63,30 @@ public final class FixOrigins extends DenseTable {
         return read(session, LOGON_SENT);
     }
 
-    /** Returns by how much this Logon seems later than the one before. It is 0 unless both have a time. */
-    public long onLogon(int session, long sentMillis, long lagMillis) {
-        long setBackMillis = sentMillis > 0 && logonSentMillis(session) > 0 ? lagMillis - read(session, LOGON_LAG) : 0;
+    /** A step of the engine's clock is remembered for as long as any message from before it has yet to be received. */
+    public void onLogon(int session, long sentMillis, long lagMillis, long msgSeqNum, long received) {
+        boolean areBothTimed = sentMillis > 0 && logonSentMillis(session) > 0;
+        boolean stepMatters = areBothTimed && received < setBackBefore(session) - 1;
+        long lastLag = read(session, LOGON_LAG);
+        if (!stepMatters) {
+            write(session, LAG_BEFORE_STEP, areBothTimed ? lastLag : 0);
+            write(session, STEP_BEFORE, areBothTimed ? Math.max(1, msgSeqNum) : 0);
+        } else if (lagMillis - lastLag > LEAST_STEP_MILLIS) {
+            write(session, LAG_BEFORE_STEP, Math.min(lastLag, read(session, LAG_BEFORE_STEP)));
+            write(session, STEP_BEFORE, Math.max(setBackBefore(session), msgSeqNum));
+        }
         write(session, LOGON_LAG, sentMillis > 0 ? lagMillis : 0);
         write(session, LOGON_SENT, sentMillis);
         write(session, OVERTAKEN_LAG, 0);
-        return setBackMillis;
+    }
+
+    /** Messages with a lower MsgSeqNum may be older than they say, by {@link #setBackMillis}. */
+    public long setBackBefore(int session) {
+        return read(session, STEP_BEFORE);
+    }
+
+    public long setBackMillis(int session) {
+        return setBackBefore(session) == 0 ? 0 : read(session, LOGON_LAG) - read(session, LAG_BEFORE_STEP);
     }
 
     /** Notes how late a Logon seems that was sent before that one. Returns the same of the last such Logon, or 0 if there was none. */

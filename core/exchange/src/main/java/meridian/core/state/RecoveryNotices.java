@@ -1,7 +1,7 @@
 package meridian.core.state;
 
-import java.util.Arrays;
-import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import meridian.core.store.Column;
 import meridian.core.store.DenseTable;
@@ -14,7 +14,7 @@ import meridian.core.store.Layout;
 public final class RecoveryNotices extends DenseTable {
     private static final int MOST_PROGRAMS = 8;
 
-    private static final Layout LAYOUT = new Layout("recoveryNotice", 8);
+    private static final Layout LAYOUT = new Layout("recoveryNotice", 16);
     private static final Column FIRST_LOST_REPORT = LAYOUT.number("firstLostReport");
     private static final Column LOST_AT = LAYOUT.number("lostAtRunningSeconds");
 
@@ -23,6 +23,9 @@ public final class RecoveryNotices extends DenseTable {
             .mapToObj(index -> LAYOUT.signed("told" + index, Integer.SIZE))
             .toArray(Column[]::new);
 
+    /** For each of those, the first report of the losses since it was told, or 0. */
+    private static final Column[] LOST_SINCE = LAYOUT.numbers("lostSince", MOST_PROGRAMS);
+
     private final State state;
 
     RecoveryNotices(State state) {
@@ -30,6 +33,7 @@ public final class RecoveryNotices extends DenseTable {
         this.state = state;
         state.passing.add(this, FIRST_LOST_REPORT, LOST_AT);
         state.passing.add(this, TOLD);
+        state.passing.add(this, LOST_SINCE);
     }
 
     /** Some program may have missed a recent loss too, so a second does not hide that. */
@@ -37,8 +41,12 @@ public final class RecoveryNotices extends DenseTable {
         long earlier = firstLostReport(session);
         set(insert(session), FIRST_LOST_REPORT, earlier != 0 ? earlier : firstLostReport);
         set(session, LOST_AT, runningSeconds());
-        for (Column told : TOLD) {
-            set(session, told, 0);
+        for (int place = 0; place < MOST_PROGRAMS; place++) {
+            if (earlier == 0) {
+                put(session, place, 0, 0);
+            } else if (get(session, LOST_SINCE[place]) == 0) {
+                set(session, LOST_SINCE[place], firstLostReport);
+            }
         }
     }
 
@@ -50,21 +58,32 @@ public final class RecoveryNotices extends DenseTable {
     }
 
     public void onTold(int session, int program) {
-        if (firstLostReport(session) != 0 && !told(session).contains(program)) {
-            for (int index = TOLD.length - 1; index > 0; index--) {
-                set(session, TOLD[index], get(session, TOLD[index - 1]));
-            }
-            set(session, TOLD[0], program);
+        if (firstLostReport(session) == 0) {
+            return;
         }
+        int place = 0;
+        while (place < MOST_PROGRAMS - 1 && getInt(session, TOLD[place]) != program) {
+            place++;
+        }
+        for (; place > 0; place--) {
+            put(session, place, getInt(session, TOLD[place - 1]), get(session, LOST_SINCE[place - 1]));
+        }
+        put(session, 0, program, 0);
     }
 
-    public List<Integer> told(int session) {
-        return exists(session)
-                ? Arrays.stream(TOLD)
-                        .map(told -> getInt(session, told))
-                        .filter(program -> program != 0)
-                        .toList()
-                : List.of();
+    /** By each program that has learnt of a loss: the first report of any later loss, or 0. */
+    public Map<Integer, Long> told(int session) {
+        Map<Integer, Long> programs = new TreeMap<>();
+        for (int place = 0; place < MOST_PROGRAMS && firstLostReport(session) != 0; place++) {
+            programs.put(getInt(session, TOLD[place]), get(session, LOST_SINCE[place]));
+        }
+        programs.remove(0);
+        return programs;
+    }
+
+    private void put(int session, int place, int program, long lostSince) {
+        set(session, TOLD[place], program);
+        set(session, LOST_SINCE[place], lostSince);
     }
 
     private long runningSeconds() {

@@ -98,7 +98,7 @@ public final class ClearingReports {
         reserved.send(session.id(), counts.nextNumber());
     }
 
-    public void logonAnswered(ClearingSession session, long token, boolean accepted, LogonBar bar, long setBackMillis) {
+    public void logonAnswered(ClearingSession session, long token, boolean accepted, LogonBar bar) {
         answered.encoder
                 .token(token)
                 .sinceLastReport(counts.moveTo(session.id()).countSinceLastReport(false))
@@ -112,7 +112,8 @@ public final class ClearingReports {
                 .origin(origins.of(session.id()))
                 .accepted(accepted ? Flag.Yes : Flag.No)
                 .bar(bar)
-                .setBack(setBackMillis)
+                .setBack(accepted ? origins.setBackMillis(session.id()) : 0)
+                .setBackBefore(accepted ? origins.setBackBefore(session.id()) : 0)
                 .putSenderCompId(session.senderCompId(), 0);
         answered.send(session.id(), counts.nextNumber());
     }

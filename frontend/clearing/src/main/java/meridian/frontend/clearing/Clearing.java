@@ -146,7 +146,11 @@ public final class Clearing extends FrontEnd {
             ticketsRenewedNanos = nowNanos;
             allEngines.forEach(engine -> engine.renewTicket(replicas()));
         }
-        finishing.removeIf(isDone -> isDone.test(nowNanos));
+        for (int index = finishing.size() - 1; index >= 0; index--) { // One may add another.
+            if (finishing.get(index).test(nowNanos)) {
+                finishing.remove(index);
+            }
+        }
         return ingress.poll(nowNanos);
     }
 
@@ -202,7 +206,7 @@ public final class Clearing extends FrontEnd {
     }
 
     /** The core refuses it if the password or the holder of the session has changed since it was checked. */
-    void logOn(Engine engine, long token, Logon logon, LoginVerdict checked) {
+    void logOn(Engine engine, long token, Logon logon, LoginVerdict checked, boolean isTested) {
         submit(
                 engine,
                 begin(new ClearingLogonEncoder())
@@ -214,6 +218,7 @@ public final class Clearing extends FrontEnd {
                         .resets(logon.resets() ? Flag.Yes : Flag.No)
                         .firstUnseen(checked.lastResponse() + 1)
                         .sendingTime(logon.sentEpochMilli())
+                        .tested(isTested ? Flag.Yes : Flag.No)
                         .passwordMark(checked.passwordMark()));
     }
 

@@ -38,6 +38,7 @@ final class FixConnection extends ClientConnection {
     private FixSession session;
     private SessionLayer sessionLayer;
     private Asker showing;
+    private Probation probation;
     private long lastMsgSeqNum;
     private boolean hasSpoken;
     private boolean tested;
@@ -52,7 +53,12 @@ final class FixConnection extends ClientConnection {
     protected void onFrame(DirectBuffer frame, int offset, int length) {
         hasSpoken = true;
         try {
-            reader.read(frame, offset, length);
+            if (probation != null) {
+                probation.onFrame(frame, offset, length);
+                serveSoon();
+            } else {
+                reader.read(frame, offset, length);
+            }
         } catch (FixFormatException e) {
             refuse(e.getMessage());
             close();
@@ -103,7 +109,13 @@ final class FixConnection extends ClientConnection {
 
     @Override
     protected int serve(long nowNanos) {
-        return session.serve(nowNanos);
+        int work = session.serve(nowNanos);
+        if (probation != null && loggedIn()) {
+            DirectBuffer kept = probation.kept();
+            probation = null;
+            onFrame(kept, 0, kept.capacity());
+        }
+        return work;
     }
 
     @Override
@@ -129,7 +141,7 @@ final class FixConnection extends ClientConnection {
 
     @Override
     protected boolean isBacklogged() {
-        return session != null && session.isBacklogged();
+        return probation != null ? probation.hasReadEnough() : session != null && session.isBacklogged();
     }
 
     @Override
@@ -153,7 +165,9 @@ final class FixConnection extends ClientConnection {
     @Override
     protected void onClosed() {
         giveBackPlace();
-        if (session != null) {
+        if (probation != null && probation.isPassed() && session instanceof TradingSession trader) {
+            trader.stopOnceDecided(() -> probation.replayRequests(sessionLayer::onMessage));
+        } else if (session != null) {
             session.stop();
         }
     }
@@ -191,6 +205,15 @@ final class FixConnection extends ClientConnection {
         } else {
             close();
         }
+    }
+
+    /** Null unless the Logon has been answered, and has yet to be accepted. */
+    Probation probation() {
+        return probation;
+    }
+
+    void putOn(Probation begun) {
+        probation = begun;
     }
 
     void waiveCost() {

@@ -19,7 +19,8 @@ record LogonAnswer(
         long reportsKept,
         long origin,
         LogonBar bar,
-        long setBackMillis) {
+        long setBackMillis,
+        long setBackBefore) {
     static final String REPLACED = "the session has logged on through another connection";
 
     /** Null if the message is of another kind. */
@@ -39,7 +40,8 @@ record LogonAnswer(
                 answer.reportsKept(),
                 Math.max(0, answer.origin()),
                 answer.bar(),
-                Math.max(0, answer.setBack()));
+                Math.max(0, answer.setBack()),
+                Math.max(0, answer.setBackBefore()));
     }
 
     String noticeOfLoss() {

@@ -29,7 +29,7 @@ final class OrderFlow implements SessionListener {
     private static final long LOGIN_PATIENCE_NANOS = SECONDS.toNanos(4);
 
     /** For a cancel whose engine has gone. An order before it has passed its deadline by then. */
-    private static final long LAST_CANCEL_NANOS = SECONDS.toNanos(4);
+    static final long LAST_CANCEL_NANOS = SECONDS.toNanos(4);
 
     /** After such a stall of this thread, the engine may have moved. */
     private static final long STALL_NANOS = SECONDS.toNanos(1);
@@ -279,7 +279,7 @@ final class OrderFlow implements SessionListener {
         underway = requests;
     }
 
-    private void open() {
+    void open() {
         try {
             session = clearing.openOrderSession(claim, this);
         } catch (IllegalArgumentException e) {

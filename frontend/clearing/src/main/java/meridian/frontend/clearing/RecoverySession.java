@@ -152,7 +152,7 @@ final class RecoverySession implements FixSession {
         }
         long highest = count.lastReportNumber();
         if (range == null) {
-            long firstLost = count.programsTold().contains(logon.program()) ? 0 : count.firstLostReport();
+            long firstLost = count.firstLostReportOf(logon.program());
             if (firstLost != 0 && request.from() > firstLost) {
                 return finish(request.reject(
                         beginAnswer(),

@@ -147,6 +147,9 @@ final class ReportStream {
     }
 
     void onHeartbeat(String testRequestId) {
+        if (!started()) {
+            return;
+        }
         reset.onHeartbeat(testRequestId);
         notice.onHeartbeat(testRequestId);
         connection.serveSoon();
@@ -216,6 +219,14 @@ final class ReportStream {
         return work;
     }
 
+    /** In place of {@link #poll}, once the connection has closed. It is null until the core has answered the Logon. */
+    LogonAnswer awaitDecision(long nowNanos) {
+        if (answer == null) {
+            reserveNumber(nowNanos);
+        }
+        return answer;
+    }
+
     void close() {
         if (search != null) {
             search.stop();
@@ -250,6 +261,10 @@ final class ReportStream {
         if (token != NO_TOKEN || waiting.isEmpty() || nowNanos - reservedAtNanos < RESERVATION_SPACING_NANOS) {
             return 0;
         }
+        Probation probation = connection.probation();
+        if (probation != null && !probation.isPassed()) {
+            return 0;
+        }
         token = clearing.newToken(engine, nowNanos);
         if (token == NO_TOKEN) {
             return 0;
@@ -258,7 +273,7 @@ final class ReportStream {
         if (answer == null) {
             search =
                     new Cursor(connection, engine.stream(), connection.verdict().lastResponse() + 1);
-            clearing.logOn(engine, token, logon, connection.verdict());
+            clearing.logOn(engine, token, logon, connection.verdict(), probation != null);
         } else {
             clearing.reserve(
                     engine, new Reservation(token, answer.number(), engine.owesRepeats() ? 0 : actedOn.getAsLong()));
@@ -273,6 +288,16 @@ final class ReportStream {
     }
 
     private void answerLogon(long nowNanos) {
+        writer.setTime(logon.answerTimeNanos(answer.timeNanos()));
+        if (answer.bar() == LogonBar.Overtaken && logon.resets()) {
+            connection.putOn(new Probation(writer, waiting.element()));
+            search.stop();
+            search = null;
+            answer = null;
+            token = NO_TOKEN;
+            reservedAtNanos = nowNanos - RESERVATION_SPACING_NANOS;
+            return;
+        }
         if (!answer.accepted()) {
             answer.refuse(logon, connection);
             if (answer.bar() == LogonBar.HistoryLost) {
@@ -291,7 +316,6 @@ final class ReportStream {
         if (claimed != 0 && !resumption.onExpects(era, claimed)) {
             return;
         }
-        writer.setTime(logon.answerTimeNanos(answer.timeNanos()));
         presumed = loggedOnInEarlierEra ? expected : 0;
         sendSessionMessage(
                 loggedOnInEarlierEra
@@ -301,7 +325,9 @@ final class ReportStream {
         cursor = new Cursor(connection, engine.stream(), highestSent + 1);
         originals = new Cursor(connection, engine.stream(), number);
         expired = new ExpiredNumbers(new Cursor(connection, engine.stream(), number));
-        if (logon.nextExpected() != 0 && era.base() + logon.nextExpected() <= Math.min(number - 1, era.last())) {
+        if (connection.probation() == null
+                && logon.nextExpected() != 0
+                && era.base() + logon.nextExpected() <= Math.min(number - 1, era.last())) {
             resend(logon.nextExpected(), 0);
         }
         askForMissed = logon.lifelong() ? null : inbound.askForMissed(answer.received());
@@ -452,7 +478,9 @@ final class ReportStream {
     private void sendSessionMessage(long msgSeqNum) {
         SessionMessage message = waiting.remove();
         token = NO_TOKEN;
-        writer.send(message, msgSeqNum);
+        if (connection.probation() == null) { // Otherwise it is the Logon's answer, which the engine has had.
+            writer.send(message, msgSeqNum);
+        }
         if (message.type() == Fix.LOGOUT) {
             connection.leave();
         }

@@ -27,7 +27,6 @@ final class TradingSession extends SequencedSession {
     private final InboundNumbers inbound;
     private final OrderFlow orders;
     private final String account;
-    private final long logonMsgSeqNum;
     private final EngineClock engineClock;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private boolean isEnding;
@@ -47,7 +46,6 @@ final class TradingSession extends SequencedSession {
         super(connection, clearing, engine, logon, inbound, orders::actedOn);
         this.inbound = inbound;
         this.orders = orders;
-        logonMsgSeqNum = logon.msgSeqNum();
         account = Integer.toString(accountId);
         progressNanos = backloggedNanos = clearing.clock().nanoTime();
         long cameNanos = connection.lastHeardNanos(progressNanos);
@@ -64,7 +62,8 @@ final class TradingSession extends SequencedSession {
         if (!isEnding) {
             long nowNanos = clearing.clock().nanoTime();
             long firstSentNanos = engineClock.firstSentNanos(message, nowNanos);
-            if (message.flag(Tag.POSS_DUP_FLAG) && message.integer(Tag.MSG_SEQ_NUM) < logonMsgSeqNum) {
+            if (message.flag(Tag.POSS_DUP_FLAG)
+                    && message.integer(Tag.MSG_SEQ_NUM) < reports.answer().setBackBefore()) {
                 firstSentNanos -= engineClock.setBackNanos(reports.answer().setBackMillis());
             }
             orders.add(new TraderRequest(kind, message, account, firstSentNanos, nowNanos));
@@ -136,7 +135,7 @@ final class TradingSession extends SequencedSession {
                 reports.enqueue(test);
             }
             watchNumbers(nowNanos);
-        } else {
+        } else if (connection.probation() == null) {
             engineClock.notLoggedOnAt(nowNanos);
         }
         if (!waiting.isEmpty()
@@ -168,6 +167,23 @@ final class TradingSession extends SequencedSession {
         } else {
             orders.close();
         }
+    }
+
+    /** For an engine that has passed its {@link Probation} and hung up. It has been answered, so its reset and its cancels must count. */
+    void stopOnceDecided(Runnable readRequests) {
+        long closedNanos = clearing.clock().nanoTime();
+        clearing.pollUntilDone(nowNanos -> {
+            LogonAnswer answer = reports.awaitDecision(nowNanos);
+            if (answer == null && nowNanos - closedNanos < OrderFlow.LAST_CANCEL_NANOS) {
+                return false;
+            }
+            if (answer != null && answer.accepted() && !hasStopped) {
+                readRequests.run();
+                orders.open();
+            }
+            stop();
+            return true;
+        });
     }
 
     private void watchNumbers(long nowNanos) {

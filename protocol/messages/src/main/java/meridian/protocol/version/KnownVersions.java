@@ -161,6 +161,8 @@ public final class KnownVersions {
             .withState("fixOrigin.logonSentMillis")
             .withState("fixOrigin.logonLagMillis")
             .withState("fixOrigin.overtakenLagMillis")
+            .withState("fixOrigin.stepBefore")
+            .withState("fixOrigin.lagBeforeStepMillis")
             // Telling an engine that resets of lost history.
             .withFields(ClearingResumeEncoder.TEMPLATE_ID, ClearingResumeEncoder.toldOfLossEncodingOffset())
             .withState("fixOrigin.firstLostReport")

@@ -5,14 +5,10 @@ import static meridian.harness.feeds.Listings.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import meridian.protocol.Channel;
-import meridian.protocol.Envelope;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
-import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The answer to a Logon tells the front end how much to add to the age of resent orders. */
 class ClockSetBackTest extends DropCopyScene {
@@ -39,12 +35,20 @@ class ClockSetBackTest extends DropCopyScene {
     }
 
     @Test
-    @ExpectedToFail(value = "KL5: each Logon is compared only with the last", withExceptions = AssertionError.class)
     void soDoesTheOneAfterIfNothingHasBeenResent() {
         logOnAndHangUp(3);
         logOnAndHangUp(4);
 
         assertThat(setBackMillisOfEachLogon().get(2)).isBetween(5_750L, 6_250L);
+    }
+
+    @Test
+    void itCountsOnlyForWhatWasSentBeforeTheLogonThatShowedIt() {
+        logOnAndHangUp(3);
+        logOnAndHangUp(5);
+
+        assertThat(logonAnswersOf(TRADER).map(ClearingLogonAnsweredDecoder::setBackBefore))
+                .containsExactly(0L, 3L, 3L);
     }
 
     private void logOnAndHangUp(long msgSeqNum) {
@@ -55,12 +59,6 @@ class ClockSetBackTest extends DropCopyScene {
     }
 
     private List<Long> setBackMillisOfEachLogon() {
-        return venue.stream(Channel.CLEARING, TRADER).stream()
-                .map(ScriptedVenue.Output::message)
-                .filter(message -> Envelope.templateId(message, 0) == ClearingLogonAnsweredDecoder.TEMPLATE_ID)
-                .map(message -> new ClearingLogonAnsweredDecoder()
-                        .wrapAndApplyHeader(message, 0, new MessageHeaderDecoder())
-                        .setBack())
-                .toList();
+        return logonAnswersOf(TRADER).map(ClearingLogonAnsweredDecoder::setBack).toList();
     }
 }

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import meridian.client.dropcopy.DropCopyClient;
 import meridian.client.dropcopy.DropCopyListener;
 import meridian.dropcopy.DropCopy;
@@ -24,6 +25,8 @@ import meridian.protocol.fix.Tag;
 import meridian.protocol.sbe.ClearingBalanceChangedEncoder;
 import meridian.protocol.sbe.ClearingFillDecoder;
 import meridian.protocol.sbe.ClearingFillEncoder;
+import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -126,6 +129,14 @@ abstract class DropCopyScene {
             }
         }
         return reports;
+    }
+
+    Stream<ClearingLogonAnsweredDecoder> logonAnswersOf(int sessionId) {
+        return venue.stream(Channel.CLEARING, sessionId).stream()
+                .map(ScriptedVenue.Output::message)
+                .filter(message -> Envelope.templateId(message, 0) == ClearingLogonAnsweredDecoder.TEMPLATE_ID)
+                .map(message ->
+                        new ClearingLogonAnsweredDecoder().wrapAndApplyHeader(message, 0, new MessageHeaderDecoder()));
     }
 
     /** Speaks FIX by hand, and notes each message as its number, its type and what tells it apart. */

@@ -1,6 +1,7 @@
 package meridian.harness.feeds;
 
 import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static meridian.harness.feeds.Listings.MID;
 import static meridian.harness.feeds.Listings.PASSWORD;
@@ -9,12 +10,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.Tag;
+import meridian.protocol.sbe.Flag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Logons that are checked against an old state, or sequenced long after they were checked (AC4, CL3). */
 class LateLogonTest extends DropCopyScene {
-    private static final String OVERTAKEN = "0 5 a Logon with a later SendingTime has been accepted";
+    LateLogonTest() {
+        venue.deadDesks = 1;
+    }
 
     @Test
     void oneThatWasAbandonedDoesNotEndTheConnectionAfterIt() {
@@ -49,48 +54,41 @@ class LateLogonTest extends DropCopyScene {
         assertThat(firm.heard).doesNotContain("closed");
     }
 
-    @Test
-    void twoResetsThatWereHeldUpTogetherResetNothing() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2_000, 4_000})
+    void twoResetsThatWereHeldUpResetNothing(long apartMillis) {
         venue.stepVenueTimeToo();
         firmsTarget = Fix.ORDERS;
         long sentNanos = venue.epochNanos();
         venue.run(4_000);
-        assertThat(answerToAReset()).isEqualTo("1 A");
+        resetSentAt(sentNanos + SECONDS.toNanos(4)).expect("1 A");
 
-        for (long laterNanos : new long[] {0, SECONDS.toNanos(2)}) {
-            firmsClockErrorNanos = sentNanos + laterNanos - venue.epochNanos();
-            assertThat(answerToAReset()).startsWith(OVERTAKEN);
+        for (long laterMillis : new long[] {0, apartMillis}) {
+            Firm abandoned = resetSentAt(sentNanos + MILLISECONDS.toNanos(laterMillis));
+            abandoned.send(Fix.LOGOUT, logout -> {});
+            venue.run(100);
+            abandoned.link.close();
         }
+        venue.run(100);
+
+        assertThat(logonsAccepted()).isOne();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "BC1: they look like the Logons of an engine whose clock has been set back",
-            withExceptions = AssertionError.class)
-    void norDoTwoThatWereHeldUpForEquallyLong() {
+    void anEngineWhoseClockHasBeenSetBackResetsOnceItHasShownThatItIsThere() {
         venue.stepVenueTimeToo();
         firmsTarget = Fix.ORDERS;
-        answerToAReset();
-
-        firmsClockErrorNanos = -SECONDS.toNanos(4);
-        answerToAReset();
-
-        assertThat(answerToAReset()).startsWith(OVERTAKEN);
-    }
-
-    @Test
-    void anEngineWhoseClockHasBeenSetBackIsRefusedOnlyOnce() {
-        venue.stepVenueTimeToo();
-        firmsTarget = Fix.ORDERS;
-        firmsClockErrorNanos = HOURS.toNanos(1);
-        assertThat(answerToAReset()).isEqualTo("1 A");
-
-        firmsClockErrorNanos = 0;
-        assertThat(answerToAReset()).startsWith(OVERTAKEN);
-        venue.run(1_000);
+        resetSentAt(venue.epochNanos() + HOURS.toNanos(1));
         firmsFrontEnd = 1;
-        assertThat(answerToAReset()).isEqualTo("1 A");
-        assertThat(answerToAReset()).isEqualTo("1 A");
+
+        Firm trader = resetSentAt(venue.epochNanos());
+        trader.expect("1 A", "2 1 RESET");
+        assertThat(logonsAccepted()).isOne();
+        trader.send(Fix.HEARTBEAT, answer -> answer.text(Tag.TEST_REQ_ID, "RESET"));
+        trader.send(Fix.TEST_REQUEST, test -> test.text(Tag.TEST_REQ_ID, "next"));
+
+        trader.expect("3 0 next");
+        assertThat(logonsAccepted()).isEqualTo(2);
     }
 
     @Test
@@ -143,10 +141,18 @@ class LateLogonTest extends DropCopyScene {
         assertThat(firm.heard.get(0)).startsWith("0 3 this front end cannot check the password");
     }
 
-    private String answerToAReset() {
-        Firm trader = new Firm(10, PASSWORD, logon -> logon.character(Tag.RESET_SEQ_NUM_FLAG, 'Y'));
+    private Firm resetSentAt(long epochNanos) {
+        Firm trader = new Firm();
+        firmsClockErrorNanos = epochNanos - venue.epochNanos();
+        trader.logOn(10, PASSWORD, logon -> logon.character(Tag.RESET_SEQ_NUM_FLAG, 'Y'));
         venue.runUntil("the answer", () -> !trader.heard.isEmpty());
-        return trader.heard.get(0);
+        return trader;
+    }
+
+    private long logonsAccepted() {
+        return logonAnswersOf(10)
+                .filter(answer -> answer.accepted() == Flag.Yes)
+                .count();
     }
 
     /** The next firm goes to the other front end. */

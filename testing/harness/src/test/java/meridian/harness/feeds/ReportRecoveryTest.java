@@ -169,11 +169,21 @@ class ReportRecoveryTest extends DropCopyScene {
     }
 
     @Test
-    @ExpectedToFail(value = "KL2: a session's programs share one number", withExceptions = AssertionError.class)
     void oneThatHasDealtWithTheFirstIsToldOnlyOfTheSecond() {
         loseHistoryTwiceAndBetweenTell("RISK");
 
         assertThatThrownBy(() -> fetch(recoveryBy("RISK"), 6, 6)).hasMessageContaining("only through number 4");
+        assertThat(fetch(recoveryBy("RISK"), 5, 6)).hasSize(2);
+        assertThat(fetch(recoveryBy("RISK"), 6, 6)).hasSize(1);
+        assertThatThrownBy(() -> fetch(recoveryBy("BOOKS"), 5, 5)).hasMessageContaining("only through number 2");
+    }
+
+    @Test
+    void andAThirdDoesNotHideTheSecondFromIt() {
+        loseHistoryTwiceAndBetweenTell("RISK");
+        loseHistoryAndTradeTwice(11);
+
+        assertThatThrownBy(() -> fetch(recoveryBy("RISK"), 7, 7)).hasMessageContaining("only through number 4");
     }
 
     private void loseHistoryTwiceAndBetweenTell(String program) {

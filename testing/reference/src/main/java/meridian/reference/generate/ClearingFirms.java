@@ -96,6 +96,7 @@ final class ClearingFirms {
         if (world.newestVersion() >= 5 && !dice.oneIn(8)) {
             logon.firstUnseen(dice.spoil(lastLogon + dice.oneOf(0, 1, 1, 1, 2, 9)))
                     .sendingTime(dice.spoil(dice.between(0, 2_000)))
+                    .tested(tape.sequence % 3 == 0 ? Flag.Yes : Flag.No)
                     .passwordMark(world.passwordMarks.get(sessionId) + (dice.oneIn(10) ? 1 : 0));
         }
         return logon;

@@ -68,7 +68,7 @@ final class Clearing {
         }
         String compId = compId(logon::senderCompId);
         if (compId == null || !(session.senderCompId.isEmpty() || session.senderCompId.equals(compId))) {
-            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, noticeFor(session, logon), 0);
+            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, noticeFor(session, logon));
             return;
         }
         if (logon.fixesCompId() == Flag.Yes) {
@@ -180,7 +180,7 @@ final class Clearing {
                 && logon.msgSeqNum() > session.received;
         if (compId == null || !(resumes || logon.resets() == Flag.Yes)) {
             venue.count(Case.FIX_LOGON_REFUSED);
-            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, noticeFor(session, logon), 0);
+            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, noticeFor(session, logon));
             return;
         }
         session.senderCompId = compId;
@@ -189,6 +189,9 @@ final class Clearing {
             session.resumeLimit = 0;
             session.reportsKept = 0;
             session.origin = session.clearingMessages;
+            if (logon.tested() == Flag.Yes) {
+                outputs.clearingNumberReserved(session, 0);
+            }
         }
         accept(session, logon);
     }
@@ -202,7 +205,7 @@ final class Clearing {
         } else if (wasChecked && session.logon >= logon.firstUnseen()) {
             venue.count(Case.LOGON_SUPERSEDED);
             bar = LogonBar.Superseded;
-        } else if (wasChecked && judgeOvertaken(session, logon.sendingTime())) {
+        } else if (wasChecked && judgeOvertaken(session, logon)) {
             bar = LogonBar.Overtaken;
         } else if (logon.resets() == Flag.Yes && noticeFor(session, logon) == LogonBar.HistoryLost) {
             venue.count(Case.RESET_AFTER_A_LOSS);
@@ -210,11 +213,17 @@ final class Clearing {
         } else {
             return false;
         }
-        outputs.clearingLogonAnswered(session, logon.token(), Flag.No, bar, 0);
+        outputs.clearingLogonAnswered(session, logon.token(), Flag.No, bar);
         return true;
     }
 
-    private boolean judgeOvertaken(Session session, long sendingTime) {
+    private boolean judgeOvertaken(Session session, ClearingLogonDecoder logon) {
+        long sendingTime = logon.sendingTime();
+        if (session.speaksFix && logon.resets() == Flag.Yes) {
+            return between(sendingTime, 1, session.logonSendingTime)
+                    && logon.tested() != Flag.Yes
+                    && noticeFor(session, logon) != LogonBar.HistoryLost;
+        }
         if (sendingTime <= 0 || sendingTime >= session.logonSendingTime) {
             return false;
         }
@@ -234,18 +243,27 @@ final class Clearing {
         if (session.resumeLimit != 0 || (isUnconfirmed && logon.resets() != Flag.Yes)) {
             outputs.clearingNumberReserved(session, 0);
         }
-        long nowMillis = venue.nowNanos / 1_000_000;
-        long setBack = logon.sendingTime() > 0 && session.logonSendingTime > 0
-                ? (nowMillis - session.logonMillis) - (logon.sendingTime() - session.logonSendingTime)
-                : 0;
-        outputs.clearingLogonAnswered(session, logon.token(), Flag.Yes, noticeFor(session, logon), setBack);
-        session.logonMillis = nowMillis;
+        noteStep(session, logon, venue.nowNanos / 1_000_000 - logon.sendingTime());
+        outputs.clearingLogonAnswered(session, logon.token(), Flag.Yes, noticeFor(session, logon));
         session.logon = session.clearingMessages;
         session.logonSendingTime = logon.sendingTime();
         session.overtakenLag = 0;
         if (isUnconfirmed && logon.resets() == Flag.Yes) {
             reserveTwoNumbers(session);
         }
+    }
+
+    private static void noteStep(Session session, ClearingLogonDecoder logon, long lag) {
+        if (logon.sendingTime() <= 0 || session.logonSendingTime <= 0) {
+            session.setBackBefore = 0;
+        } else if (session.setBackBefore - 1 <= session.received) {
+            session.setBackBefore = Math.max(logon.msgSeqNum(), 1);
+            session.lagBeforeStep = session.logonLag;
+        } else if (lag - session.logonLag > 250) {
+            session.setBackBefore = Math.max(logon.msgSeqNum(), session.setBackBefore);
+            session.lagBeforeStep = Math.min(session.lagBeforeStep, session.logonLag);
+        }
+        session.logonLag = lag;
     }
 
     private Session withReports(int id) {

@@ -507,7 +507,8 @@ final class Outputs {
         }
     }
 
-    void clearingLogonAnswered(Session session, long token, Flag accepted, LogonBar bar, long setBack) {
+    void clearingLogonAnswered(Session session, long token, Flag accepted, LogonBar bar) {
+        long setBackBefore = accepted == Flag.Yes ? session.setBackBefore : 0;
         tellEngine(
                 session,
                 new ClearingLogonAnsweredEncoder()
@@ -527,7 +528,8 @@ final class Outputs {
                         .senderCompId(session.senderCompId)
                         .origin(session.origin)
                         .bar(bar)
-                        .setBack(setBack));
+                        .setBack(setBackBefore == 0 ? 0 : session.logonLag - session.lagBeforeStep)
+                        .setBackBefore(setBackBefore));
     }
 
     void instrumentUpdate(Instrument instrument) {

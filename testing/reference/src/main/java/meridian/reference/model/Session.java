@@ -64,7 +64,9 @@ final class Session {
     long firstLostReport;
     boolean toldOfLoss;
     long logonSendingTime;
-    long logonMillis;
+    long logonLag;
+    long setBackBefore;
+    long lagBeforeStep;
     long overtakenLag;
 
     // Of a firm's first session.
