@@ -1,6 +1,6 @@
 # BC1: A Logon that is held up in the network still resets its session
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: the outside test of the core's mends.
 
@@ -18,21 +18,16 @@ From cluster version 5, `ClearingLogon` carries its SendingTime, and the core re
 
 An engine whose clock has been set back sends such a Logon too. It differs from an abandoned one in that it tries again, and then seems just as late. So the core keeps how late the last refused Logon seemed, and accepts the next if that is the same to within 500 ms.
 
-| Option | Why not |
-|---|---|
-| Refuse until the engine's clock has passed the last Logon | A clock that was an hour ahead would lock its trader out for an hour |
-| Hold a doubtful Logon, and see whether a close follows | A proxy can hold the close back for any time |
-| Answer it provisionally, and test the engine | The answer would use numbers that the core has not given |
+That still accepted the second of two abandoned Logons that were held up equally long, and one with the very SendingTime of its successor. So a Logon that resets no longer goes by that rule.
+If it is not later than the last, it is answered on probation, and takes effect only once its engine has shown that it is there. [Journal 800](../800-testing-the-engine-behind-a-doubtful-reset.md) has the options.
 
 ## Test
 
-`LateLogonTest.oneThatWasHeldUpInTheNetworkDoesNotEndTheConnectionAfterIt`, which was expected to fail, and `twoResetsThatWereHeldUpTogetherResetNothing`. `anEngineWhoseClockHasBeenSetBackIsRefusedOnlyOnce` holds the other side.
+`LateLogonTest.oneThatWasHeldUpInTheNetworkDoesNotEndTheConnectionAfterIt` and `twoResetsThatWereHeldUpResetNothing`. `anEngineWhoseClockHasBeenSetBackResetsOnceItHasShownThatItIsThere` holds the other side, and `FixDisconnectTest.evenIfItHasOnlyJustLoggedOn` does so with QuickFIX/J.
 
 ## Cost
 
-An engine whose clock is set back to before its last Logon is refused once, or more often if the venue's own delay varies by over 500 ms. A row of `fixOrigin` grows from 32 to 64 bytes.
+An engine whose clock is set back to before its last Logon has its first requests wait for one more round of the sequence if it resets. Otherwise it is refused once, or more often if the venue's own delay varies by over 500 ms. A row of `fixOrigin` grows from 32 to 64 bytes.
 
-## Still open
-
-Two abandoned Logons in a row that are both held up by the same time are exactly what an engine with a clock that was set back sends, so the second is accepted. So is one that has the very SendingTime of its successor, as can happen with whole seconds.
-`LateLogonTest.norDoTwoThatWereHeldUpForEquallyLong` is expected to fail.
+Two abandoned Logons that do not reset can still end a connection if they are held up equally long. Its engine resumes, and loses nothing.
+A reset is doubted only by its SendingTime, so an abandoned one passes if its engine's clock was also set back between it and the next Logon.

@@ -18,7 +18,7 @@ An `OrderFlow` that has outlived its connection may log in while its Logon is st
 
 ## Test
 
-`FixDisconnectTest.evenIfItHasOnlyJustLoggedOn` plays the scene, but in the simulator it passes without the fix too. A test that fails without it is still needed. On real processes, three orders of three were cancelled with the fix.
+`FixDisconnectTest.evenIfItHasOnlyJustLoggedOn` and `andEvenIfTheFirstDeskDoesNotAnswer`. On real processes, three orders of three were cancelled with the fix.
 
 ## Cost
 

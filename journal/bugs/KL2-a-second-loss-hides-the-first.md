@@ -1,6 +1,6 @@
 # KL2: A second loss hid the first from a recovery program
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: the second outside test of FIX Logons.
 
@@ -14,16 +14,13 @@ Two programs with their own SenderCompIDs shared a session. The venue was restor
 
 ## Fix
 
-It gives the lower of the two numbers. No stored state changes.
-
-## Still open
-
-A session's programs share one number. So after two losses within the retention period, a program that has dealt with the first is given its number again. It voids reports that stand, and fetches them again. If it comes so late that they have expired, that fetch is refused. A mend needs a number for each program, in the core's state and in `ReportCount`. That has not been tried.
+A program that has never been told gets the lower of the two numbers. At first so did every program, and one that had dealt with the first loss then voided reports that stood.
+Now `RecoveryNotices` keeps, for each program that has been told, the first report of the losses since. `ReportCount` carries those numbers.
 
 ## Test
 
-`ReportRecoveryTest.aSecondLossDoesNotHideTheFirstFromAProgramThatHasMissedBoth`. `oneThatHasDealtWithTheFirstIsToldOnlyOfTheSecond` is expected to fail.
+`ReportRecoveryTest.aSecondLossDoesNotHideTheFirstFromAProgramThatHasMissedBoth`, `oneThatHasDealtWithTheFirstIsToldOnlyOfTheSecond`, which was expected to fail, and `andAThirdDoesNotHideTheSecondFromIt`.
 
 ## Cost
 
-The first program to come after a second loss used to be spared the needless fetch. Now it is not, even if it is the session's only one.
+The row grows from 64 to 128 bytes, so version 5 counts 64 more bytes for each session ID.

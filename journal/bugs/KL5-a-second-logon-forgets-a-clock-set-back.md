@@ -1,6 +1,6 @@
 # KL5: A second Logon forgets a clock that was set back
 
-Status: open.
+Status: fixed.
 
 Found by: the second outside test of FIX Logons.
 
@@ -14,12 +14,13 @@ An engine's clock was set back by 6 s during an outage. Its next connection brok
 
 ## Fix
 
-None has been tried. The core would have to keep the lag of the Logon under which the oldest unreceived message was sent, until that gap is filled. To keep the old lag whenever a Logon leaves a gap is not enough: fresh orders from after the step would be rejected at each such reconnect.
+The core keeps the step with the MsgSeqNum of the Logon that showed it, until every message before that number has been received. Each answer to a Logon has both, and the front end adds the step only to the age of those messages.
+Without that number, fresh orders from after the step would be rejected at each reconnect. A second step while the first still counts is added to it, and moves the number up.
 
 ## Test
 
-`ClockSetBackTest.soDoesTheOneAfterIfNothingHasBeenResent` is expected to fail.
+`ClockSetBackTest.soDoesTheOneAfterIfNothingHasBeenResent`, which was expected to fail, and `itCountsOnlyForWhatWasSentBeforeTheLogonThatShowedIt`.
 
 ## Cost
 
-None. After setting a clock back, have the engine fill the gap instead of resending its orders.
+The answer has 8 more bytes. An order that was sent between two such steps is taken to be older by both, so it may be rejected although it is in time.

@@ -9,27 +9,20 @@ import meridian.core.store.Store;
 public final class FixOrigins extends DenseTable {
     private static final Layout LAYOUT = new Layout("fixOrigin", 8);
     private static final Column ORIGIN = LAYOUT.number("origin");
-    private static final Column FIRST_LOST_REPORT = LAYOUT.number("firstLostReport");
+    private static final Column FIRST_LOST_REPORT = LAYOUT.unsigned("firstLostReport", Long.SIZE - Layout.FLAG_BITS);
     private static final Column TOLD_OF_LOSS = LAYOUT.unsigned("toldOfLoss", Layout.FLAG_BITS);
     private static final Column LOGON_SENT = LAYOUT.number("logonSentMillis");
     private static final Column LOGON_LAG = LAYOUT.number("logonLagMillis");
     private static final Column OVERTAKEN_LAG = LAYOUT.number("overtakenLagMillis");
-    private static final Column STEP_BEFORE = LAYOUT.unsigned("stepBefore", Long.SIZE - 1);
-    private static final Column LAG_BEFORE_STEP = LAYOUT.number("lagBeforeStepMillis");
+    private static final Column SET_BACK_BEFORE = LAYOUT.signed("setBackBefore", Integer.SIZE);
+    private static final Column SET_BACK = LAYOUT.signed("setBackMillis", Integer.SIZE);
     /** Logons differ by less than this in the time that they take to be sequenced. */
     private static final long LEAST_STEP_MILLIS = 250;
 
     FixOrigins(Store store, PassingState passing) {
         super(store, LAYOUT);
         passing.add(
-                this,
-                FIRST_LOST_REPORT,
-                TOLD_OF_LOSS,
-                LOGON_SENT,
-                LOGON_LAG,
-                OVERTAKEN_LAG,
-                STEP_BEFORE,
-                LAG_BEFORE_STEP);
+                this, FIRST_LOST_REPORT, TOLD_OF_LOSS, LOGON_SENT, LOGON_LAG, OVERTAKEN_LAG, SET_BACK_BEFORE, SET_BACK);
     }
 
     public long of(int session) {
@@ -38,6 +31,7 @@ public final class FixOrigins extends DenseTable {
 
     public void put(int session, long number) {
         set(insert(session), ORIGIN, number);
+        setBack(session, 0, 0);
     }
 
     /** Unless it is 0, the engine must learn that its reports from this number on were lost, before it may begin again. */
@@ -65,15 +59,18 @@ public final class FixOrigins extends DenseTable {
 
     /** A step of the engine's clock is remembered for as long as any message from before it has yet to be received. */
     public void onLogon(int session, long sentMillis, long lagMillis, long msgSeqNum, long received) {
-        boolean areBothTimed = sentMillis > 0 && logonSentMillis(session) > 0;
-        boolean stepMatters = areBothTimed && received < setBackBefore(session) - 1;
-        long lastLag = read(session, LOGON_LAG);
-        if (!stepMatters) {
-            write(session, LAG_BEFORE_STEP, areBothTimed ? lastLag : 0);
-            write(session, STEP_BEFORE, areBothTimed ? Math.max(1, msgSeqNum) : 0);
-        } else if (lagMillis - lastLag > LEAST_STEP_MILLIS) {
-            write(session, LAG_BEFORE_STEP, Math.min(lastLag, read(session, LAG_BEFORE_STEP)));
-            write(session, STEP_BEFORE, Math.max(setBackBefore(session), msgSeqNum));
+        long stepMillis = lagMillis - read(session, LOGON_LAG);
+        if (sentMillis <= 0 || logonSentMillis(session) <= 0) {
+            setBack(session, 0, 0);
+        } else if (received >= setBackBefore(session) - 1) {
+            setBack(session, stepMillis, Math.max(1, msgSeqNum));
+        } else if (stepMillis > LEAST_STEP_MILLIS) {
+            setBack(
+                    session,
+                    Math.max(0, setBackMillis(session)) + stepMillis,
+                    Math.max(setBackBefore(session), msgSeqNum));
+        } else {
+            setBack(session, setBackMillis(session) + stepMillis, setBackBefore(session));
         }
         write(session, LOGON_LAG, sentMillis > 0 ? lagMillis : 0);
         write(session, LOGON_SENT, sentMillis);
@@ -82,11 +79,11 @@ public final class FixOrigins extends DenseTable {
 
     /** Messages with a lower MsgSeqNum may be older than they say, by {@link #setBackMillis}. */
     public long setBackBefore(int session) {
-        return read(session, STEP_BEFORE);
+        return read(session, SET_BACK_BEFORE);
     }
 
     public long setBackMillis(int session) {
-        return setBackBefore(session) == 0 ? 0 : read(session, LOGON_LAG) - read(session, LAG_BEFORE_STEP);
+        return read(session, SET_BACK);
     }
 
     /** Notes how late a Logon seems that was sent before that one. Returns the same of the last such Logon, or 0 if there was none. */
@@ -94,6 +91,11 @@ public final class FixOrigins extends DenseTable {
         long before = read(session, OVERTAKEN_LAG);
         write(session, OVERTAKEN_LAG, lagMillis == 0 ? 1 : lagMillis);
         return before;
+    }
+
+    private void setBack(int session, long millis, long before) {
+        write(session, SET_BACK, Math.max(Integer.MIN_VALUE, Math.min(millis, Integer.MAX_VALUE)));
+        write(session, SET_BACK_BEFORE, Math.min(before, Integer.MAX_VALUE));
     }
 
     private long read(int session, Column column) {

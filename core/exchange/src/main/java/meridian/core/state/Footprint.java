@@ -34,7 +34,7 @@ public final class Footprint extends DenseTable {
     /** From version 5: a sub-account's row. */
     private static final long MORE_ACCOUNT_ID_BYTES = 32;
     /** From version 5: its rows for FIX, its horizon of nonces and its newest request end. */
-    private static final long MORE_SESSION_ID_BYTES = 288;
+    private static final long MORE_SESSION_ID_BYTES = 352;
 
     private static final long SLAB_BYTES = 131_072;
     /** For the tables that are only begun. Each asset and each perpetual adds one. */

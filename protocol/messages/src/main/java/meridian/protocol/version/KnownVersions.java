@@ -163,8 +163,8 @@ public final class KnownVersions {
             .withState("fixOrigin.logonSentMillis")
             .withState("fixOrigin.logonLagMillis")
             .withState("fixOrigin.overtakenLagMillis")
-            .withState("fixOrigin.stepBefore")
-            .withState("fixOrigin.lagBeforeStepMillis")
+            .withState("fixOrigin.setBackBefore")
+            .withState("fixOrigin.setBackMillis")
             // Telling an engine that resets of lost history.
             .withFields(ClearingResumeEncoder.TEMPLATE_ID, ClearingResumeEncoder.toldOfLossEncodingOffset())
             .withState("fixOrigin.firstLostReport")

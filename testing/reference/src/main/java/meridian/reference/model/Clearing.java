@@ -188,6 +188,7 @@ final class Clearing {
             session.received = 0;
             session.resumeLimit = 0;
             session.reportsKept = 0;
+            session.setBackBefore = 0;
             session.origin = session.clearingMessages;
             if (logon.tested() == Flag.Yes) {
                 outputs.clearingNumberReserved(session, 0);
@@ -254,15 +255,21 @@ final class Clearing {
     }
 
     private static void noteStep(Session session, ClearingLogonDecoder logon, long lag) {
+        long step = lag - session.logonLag;
         if (logon.sendingTime() <= 0 || session.logonSendingTime <= 0) {
             session.setBackBefore = 0;
+            session.setBack = 0;
         } else if (session.setBackBefore - 1 <= session.received) {
             session.setBackBefore = Math.max(logon.msgSeqNum(), 1);
-            session.lagBeforeStep = session.logonLag;
-        } else if (lag - session.logonLag > 250) {
+            session.setBack = step;
+        } else if (step > 250) {
             session.setBackBefore = Math.max(logon.msgSeqNum(), session.setBackBefore);
-            session.lagBeforeStep = Math.min(session.lagBeforeStep, session.logonLag);
+            session.setBack = Math.max(session.setBack, 0) + step;
+        } else {
+            session.setBack += step;
         }
+        session.setBackBefore = Math.min(session.setBackBefore, Integer.MAX_VALUE);
+        session.setBack = Math.min(Math.max(session.setBack, Integer.MIN_VALUE), Integer.MAX_VALUE);
         session.logonLag = lag;
     }
 

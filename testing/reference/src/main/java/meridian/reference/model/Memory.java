@@ -49,7 +49,7 @@ final class Memory {
                     + 256 * accounts
                     + 131_072 * (96 + assets + perpetuals)
                     + (fromVersionFive ? 200 : 168) * highestAccountId
-                    + (fromVersionFive ? 544 : 256) * highestSessionId;
+                    + (fromVersionFive ? 608 : 256) * highestSessionId;
         }
 
         Counts copy() {

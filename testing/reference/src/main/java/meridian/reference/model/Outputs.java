@@ -509,7 +509,6 @@ final class Outputs {
     }
 
     void clearingLogonAnswered(Session session, long token, Flag accepted, LogonBar bar) {
-        long setBackBefore = accepted == Flag.Yes ? session.setBackBefore : 0;
         tellEngine(
                 session,
                 new ClearingLogonAnsweredEncoder()
@@ -529,8 +528,8 @@ final class Outputs {
                         .senderCompId(session.senderCompId)
                         .origin(session.origin)
                         .bar(bar)
-                        .setBack(setBackBefore == 0 ? 0 : session.logonLag - session.lagBeforeStep)
-                        .setBackBefore(setBackBefore));
+                        .setBack(accepted == Flag.Yes ? session.setBack : 0)
+                        .setBackBefore(accepted == Flag.Yes ? session.setBackBefore : 0));
     }
 
     void instrumentUpdate(Instrument instrument) {

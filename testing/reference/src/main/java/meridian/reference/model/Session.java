@@ -66,7 +66,7 @@ final class Session {
     long logonSendingTime;
     long logonLag;
     long setBackBefore;
-    long lagBeforeStep;
+    long setBack;
     long overtakenLag;
 
     // Of a firm's first session.
