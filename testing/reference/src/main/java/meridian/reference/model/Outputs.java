@@ -508,7 +508,7 @@ final class Outputs {
         }
     }
 
-    void clearingLogonAnswered(Session session, long token, Flag accepted, LogonBar bar, long setBack) {
+    void clearingLogonAnswered(Session session, long token, Flag accepted, LogonBar bar) {
         tellEngine(
                 session,
                 new ClearingLogonAnsweredEncoder()
@@ -528,7 +528,8 @@ final class Outputs {
                         .senderCompId(session.senderCompId)
                         .origin(session.origin)
                         .bar(bar)
-                        .setBack(setBack));
+                        .setBack(accepted == Flag.Yes ? session.setBack : 0)
+                        .setBackBefore(accepted == Flag.Yes ? session.setBackBefore : 0));
     }
 
     void instrumentUpdate(Instrument instrument) {
