@@ -18,6 +18,7 @@ Each replica keeps in shared memory how far its last 64 processes have got (`Rec
 
 A reboot takes that memory. A witness that attested just before the power failed then has the same disk as one that did not, unless every attestation waits for an fsync, and so every order.
 Trusting that the same build would always have thrown was weighed. But a core that is loaded from a snapshot can throw where a running one did not, and a confirmed order would then be undone.
+So was a promise on disk, renewed in the background, to attest nothing stamped after some time. It would clear only records that came seconds after the witness died, and a slow disk would then stop attestations. Neither was built.
 
 ## Test
 

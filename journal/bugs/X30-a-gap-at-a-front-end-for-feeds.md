@@ -1,6 +1,6 @@
 # X30: A front end for feeds once had a gap, and sent its subscribers away
 
-Status: partly fixed. A gap that is too long to bridge still sends subscribers away.
+Status: fixed.
 
 Found by: the work that [journal 651](../651-why-the-feeds-fell-behind.md) describes.
 
@@ -14,12 +14,14 @@ It has not been seen again. The code has two ways to a gap with no fault: both l
 
 ## Fix
 
-The new link is now asked for what is missing ([journal 760](../760-bridging-a-gap.md)). That helps if a link or a replica was slow. If the front end itself is 1.5 s behind, its subscribers must still move, or they would be over 2 s late.
+The new link is asked for what is missing ([journal 760](../760-bridging-a-gap.md)). If it cannot help, readers now stay all the same, unless a timeline has ended in the gap.
+Each login is checked again before anything more is sent. The streams forget where they ended, so that cursors replay what they lack, and conflated books are copied again. We had thought that this needed a new state in every cursor, but a front end starts in that very state.
 
 ## Test
 
-`OutputGapTest`. `BeyondMemoryTest.aFrontEndForFeedsBridgesAnyGap` is expected to fail.
+`OutputGapTest`, and `BeyondMemoryTest.subscribersStayAtAFrontEndThatHasMissedMoreThanThat` and `butNotOneThatWasDisabledMeanwhile`.
+The last two replace a test that counted the front end's gaps. They demand that there is a gap, and check the subscribers' connections and books.
 
 ## Cost
 
-None while a link is sound.
+None while a link is sound. A subscriber that does not scout is still sent to a better front end when its own has had nothing for 1.5 s.

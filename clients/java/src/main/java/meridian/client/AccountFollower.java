@@ -36,6 +36,7 @@ public final class AccountFollower extends SoupReplicaConnection {
     private long numberInSession;
     private long nextNumber;
     private long timeline;
+private long throughVenueNanos;
 
     public AccountFollower(
             ClientNetwork network,
@@ -48,8 +49,10 @@ public final class AccountFollower extends SoupReplicaConnection {
         this.listener = listener;
     }
 
-    @Override
-    protected LoginRequest loginRequest(String username, String password) {
+    /** The venue time of the record that its listener was last told of. */
+public long throughVenueNanos() { return throughVenueNanos; }
+
+@Override protected LoginRequest loginRequest(String username, String password) {
         return new LoginRequest(username, password, LoginRequest.FOLLOWING, nextNumber);
     }
 
@@ -88,6 +91,7 @@ public final class AccountFollower extends SoupReplicaConnection {
             List<Sent> finished = unfinished;
             unfinished = new ArrayList<>();
             nextNumber = through.number() + 1;
+throughVenueNanos = through.time();
             listener.onResponses(finished, through.sequence());
         }
     }

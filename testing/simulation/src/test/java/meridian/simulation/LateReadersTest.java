@@ -1,5 +1,6 @@
 package meridian.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -156,7 +157,17 @@ class LateReadersTest {
     }
 
     @Test
-    void butItStaysWhileTheVenueItselfDoes() {
+@ExpectedToFail(value = "X39: a front end that reaches nothing takes the venue for stopped", withExceptions = AssertionError.class)
+void andIfNoFrontEndReachesAnything() {
+PlainEngine engine = new PlainEngine();
+
+hosts(node -> !node.is(NodeRole.FEEDS)).forEach(host -> hosts(node -> node.is(NodeRole.FEEDS)).forEach(host::cutWayTo));
+runFor(4_000);
+
+assertThat(engine.told.believesItIsCurrent).isFalse();
+}
+
+@Test void butItStaysWhileTheVenueItselfDoes() {
         PlainEngine engine = new PlainEngine();
         checks.clear();
 

@@ -26,8 +26,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     static final String POSITIONS = "position";
     static final String WALLET = "wallet";
 
-    /** A move to another front end, or an election, takes less. */
-    private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(8);
+    
 
     private static final int ENTRIES_PER_MESSAGE = 100;
 
@@ -71,7 +70,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     private boolean walletHasChanged;
     private boolean hasEnded;
     private long throughSequence;
-    private long heardNanos = System.nanoTime();
+    private final StreamAge age = new StreamAge(System.nanoTime());
 
     AccountStream(Key key, Sources sources, Runnable onEnded) {
         this.key = key;
@@ -98,8 +97,8 @@ final class AccountStream implements AccountFollower.Listener, Duty {
 
     @Override
     public int doWork(long nowNanos) {
-        if (nowNanos - heardNanos > SILENCE_NANOS) {
-            end(Refusal.unavailable("the account's stream has been interrupted"));
+        if (age.isLate(nowNanos)) {
+            end(Refusal.unavailable("the account's stream has been interrupted, or is behind the venue"));
         }
         publish();
         return follower.doWork(nowNanos);
@@ -108,7 +107,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     @Override
     public void onResponses(List<AccountFollower.Sent> responses, long sequence) {
         // A replica that is cut off goes on answering. Even an idle venue makes records.
-        heardNanos = sequence > throughSequence ? System.nanoTime() : heardNanos;
+        age.onProgress(follower.throughVenueNanos(), System.nanoTime());
         throughSequence = sequence;
         unpublished.addAll(responses);
         if (orders == null && !isAsking) {

@@ -1,5 +1,6 @@
 package meridian.harness.feeds;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static meridian.harness.feeds.Listings.MID;
 import static meridian.harness.feeds.Listings.PASSWORD;
@@ -66,8 +67,27 @@ class SilentFrontEndsTest {
         assertThat(millisUntil(() -> !fills.isEmpty())).isBetween(1_000L, 1_750L);
     }
 
-    @Test
-    void aNewReaderPassesOverTwoMachinesThatCannotBeReached() throws IOException {
+    /** Each client stands for the engine's turn at one address. */
+@Test
+@ExpectedToFail(value = "X42: an engine spends its two seconds where nobody hears it", withExceptions = AssertionError.class)
+void soIsAnEngineThatWaitsAsLongAtEachAddress() throws IOException {
+List<InetSocketAddress> real = venue.start(NodeRole.DROPCOPY, DropCopy::new);
+List<Long> fills = new ArrayList<>();
+venue.frontEndAt(real.get(0)).frozen = true;
+venue.trade(10, 11, 1, MID, 1);
+long tradedNanos = venue.nanoTime();
+
+for (InetSocketAddress address : List.of(real.get(0), frozen(), real.get(1))) {
+var turn = new DropCopyClient(venue, venue, List.of(address), FIRM, PASSWORD, 1, (number, fill, offset, length) -> fills.add(venue.nanoTime()));
+venue.clients.add(turn);
+venue.run(1_250);
+turn.close();
+}
+
+assertThat(NANOSECONDS.toMillis(fills.get(0) - tradedNanos)).isLessThan(2_000);
+}
+
+@Test void aNewReaderPassesOverTwoMachinesThatCannotBeReached() throws IOException {
         InetSocketAddress real =
                 venue.start(NodeRole.MARKETDATA, MarketData::new).get(0);
         var client = new MarketDataClient(

@@ -1,0 +1,40 @@
+package meridian.frontend.web;
+
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class StreamAgeTest {
+    private static final long VENUE_NANOS = DAYS.toNanos(20_000);
+
+    private final StreamAge age = new StreamAge(0);
+
+    @Test
+    void aStreamThatKeepsComingEverLaterIsEnded() {
+        assertThat(lagMillisWhenEnded()).isBetween(2_000L, 4_100L);
+    }
+
+    @Test
+    @ExpectedToFail(value = "RR1: an account's stream is ended only when it is 4 s behind", withExceptions = AssertionError.class)
+    void withinTwoSeconds() {
+        assertThat(lagMillisWhenEnded()).isLessThanOrEqualTo(2_000);
+    }
+
+    @Test
+    void butNotAQuietOneBecauseTheClocksDrift() {
+        for (long nanos = 0; nanos < DAYS.toNanos(2); nanos += MILLISECONDS.toNanos(2_100)) {
+            assertThat(age.isLate(nanos)).isFalse();
+            age.onProgress(VENUE_NANOS + nanos - nanos / 400, nanos);
+        }
+    }
+
+    private long lagMillisWhenEnded() {
+        long millis = 0;
+        for (; millis < 600_000 && !age.isLate(MILLISECONDS.toNanos(millis)); millis += 100) {
+            age.onProgress(VENUE_NANOS + MILLISECONDS.toNanos(millis - millis / 5), MILLISECONDS.toNanos(millis));
+        }
+        return millis / 5;
+    }
+}

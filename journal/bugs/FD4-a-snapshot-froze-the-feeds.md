@@ -1,0 +1,25 @@
+# FD4: A snapshot of a long level froze a front end's feeds
+
+Status: fixed.
+
+Found by: the outside test of readers.
+
+## How it showed
+
+Traders cancelled from one long level just as a snapshot of it was taken, and subscribers of other books were late.
+
+## Cause
+
+The copy applied each cancellation by searching the level from its back, so the time grew with the square of the level's length.
+
+## Fix
+
+A level is indexed by order ID when it is first searched.
+
+## Test
+
+`LevelTest`.
+
+## Cost
+
+About 40 bytes for each order of a level that changes while it is copied, for as long as the copy lasts.
