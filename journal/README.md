@@ -409,6 +409,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [770](770-two-tables-of-faults.md) Two tables of faults for the operator's tools
 - [760](760-bridging-a-gap.md) Bridging a front end's gap
 - [775](775-what-the-venue-owes.md) What the venue owes, and whether credit would bound it
+- [780](780-lines-for-deleveraging.md) Lines for deleveraging
+- [800](800-testing-the-engine-behind-a-doubtful-reset.md) Testing the engine behind a doubtful reset
 
 ## Bugs
 
@@ -419,10 +421,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
-- [KL5](bugs/KL5-a-second-logon-forgets-a-clock-set-back.md) A second Logon forgets a clock that was set back
-- [KM2](bugs/KM2-a-dead-backup-blocks-the-finalisation.md) A dead backup blocks the finalisation
-- [KM3](bugs/KM3-a-corrected-id-is-refused.md) A corrected node ID is refused
-- [KR2](bugs/KR2-a-refused-stop-cancels-its-partner.md) A stop that is refused still cancels its partner
 - [LT1](bugs/LT1-slow-links-starve-an-overloaded-venue.md) Slow links to the replicas leave an overloaded venue half idle
 - [O36](bugs/O36-a-full-link-that-drops-packets.md) A full link to the clients that drops packets makes outcomes late
 - [P11](bugs/P11-no-leader-just-after-an-admission.md) When the leader died just as a newcomer was admitted, the other three once elected nobody until it came back
@@ -431,7 +429,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
 - [P22](bugs/P22-late-at-the-start-of-a-flood.md) A session that kept its window waited over 2 s at the start of a flood
 - [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
-- [VW5](bugs/VW5-an-auctions-order-has-two-values.md) An order that traded in a perpetual's auction has two values
 - [X8](bugs/X8-a-finished-orders-web-id-can-change.md) On a nearly full venue, a restart can change a finished order's web ID
 - [X11](bugs/X11-a-client-without-a-timeline-is-told-of-a-loss.md) A client that names no timeline is told of a loss that it has not had
 - [X14](bugs/X14-wrong-reports-in-a-starved-move.md) A check reported wrong reports during a move on full processors
@@ -444,13 +441,12 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X37](bugs/X37-a-lost-zone-in-an-overload.md) Losing a zone in an overload makes orders late
 - [X38](bugs/X38-the-backlog-after-an-outage-is-late.md) The backlog after an outage is late
 - [X39](bugs/X39-feeds-fall-behind-in-a-crash.md) Market data and drop copy fall behind in a crash
-- [X41](bugs/X41-a-starved-roll-is-late.md) A roll on starved processors is late
 - [X42](bugs/X42-two-silent-addresses-delay-a-stock-engine.md) Two silent addresses make a stock engine's drop copy late
 - [X44](bugs/X44-tests-that-failed-once.md) Some tests have failed once on a starved machine
 
 ### Partly fixed
 
-- [BC1](bugs/BC1-a-logon-held-up-in-the-network-resets-its-session.md) A Logon that is held up in the network still resets its session
+- [X41](bugs/X41-a-starved-roll-is-late.md) A roll is late under TLS, or on starved processors
 - [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
 - [C1, C3, K26, K27](bugs/C1-the-workloads-at-full-size-were-late.md) At full size, overloads and failovers gave waits of up to 13 s
 - [C2, P19](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
@@ -464,12 +460,10 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [K31](bugs/K31-a-late-role-overfills-its-ring.md) A burst closed a role in both its replicas when their threads were 50 ms late
 - [K37](bugs/K37-pauses-of-the-whole-venue.md) Several things pause the whole venue, and sessions never return to a restarted front end
 - [KC1](bugs/KC1-one-wild-clock-expired-orders.md) One wild clock at a restart expired orders hours early
-- [KL2](bugs/KL2-a-second-loss-hides-the-first.md) A second loss hid the first from a recovery program
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
 - [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
 - [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
 - [M12](bugs/M12-one-wrong-feed-of-three.md) One wrong price feed of three could set the mark, or stop liquidation
-- [MG3](bugs/MG3-deleveraging-passed-over-the-first-in-line.md) Deleveraging passed over the account that was first in line
 - [O7, O14, P5, K29, L3](bugs/O7-waits-had-no-bound.md) Waits grew for as long as an overload or an outage lasted
 - [O22](bugs/O22-a-stall-restarted-cancel-on-disconnect.md) A short stall began a dead front end's three seconds again
 - [O26](bugs/O26-a-tls-goodbye-did-not-cancel-orders.md) Under TLS an orderly close did not cancel a session's orders
@@ -477,7 +471,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
 - [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
 - [R21](bugs/R21-gone-while-a-third-replica-had-it.md) `gone` was said of responses that the third replica still had
-- [RC6](bugs/RC6-deadline-passed-before-the-deadline.md) An order gets `DeadlinePassed` before its deadline
+- [RC6](bugs/RC6-deadline-passed-before-the-deadline.md) An order got `DeadlinePassed` before its deadline
 - [RC7](bugs/RC7-a-resend-after-two-minutes-filled-again.md) A resend after two minutes was filled again
 - [TC4](bugs/TC4-recovery-went-on-across-lost-history.md) Recovery went on across lost history
 - [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
@@ -485,7 +479,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X3](bugs/X3-old-disks-passed-for-a-restart.md) Old disks passed for a harmless restart
 - [X7](bugs/X7-a-forced-undo-reuses-numbers.md) A forced undo of a migration gives up records and reuses their numbers
 - [X21](bugs/X21-stalls-of-25-seconds.md) The venue twice stalled for about 25 s on a starved machine
-- [X24](bugs/X24-a-poisoned-record-needs-witnesses-that-threw.md) A poisoned record cannot be rejected if most witnesses died before they threw
+- [X24](bugs/X24-a-poisoned-record-needs-witnesses-that-threw.md) A poisoned record could not be rejected if most witnesses died before they threw
 - [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
 - [X32](bugs/X32-an-auth-can-be-replayed.md) A WebSocket's `auth` can be replayed
 - [X33](bugs/X33-floods-delay-logins.md) Floods of connections delay logins
@@ -495,6 +489,14 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 
 ### Fixed
 
+- [KL5](bugs/KL5-a-second-logon-forgets-a-clock-set-back.md) A second Logon forgets a clock that was set back
+- [KM2](bugs/KM2-a-dead-backup-blocks-the-finalisation.md) A dead backup blocks the finalisation
+- [KM3](bugs/KM3-a-corrected-id-is-refused.md) A corrected node ID is refused
+- [KR2](bugs/KR2-a-refused-stop-cancels-its-partner.md) A stop that is refused still cancels its partner
+- [VW5](bugs/VW5-an-auctions-order-has-two-values.md) An order that traded in a perpetual's auction has two values
+- [BC1](bugs/BC1-a-logon-held-up-in-the-network-resets-its-session.md) A Logon that is held up in the network still resets its session
+- [KL2](bugs/KL2-a-second-loss-hides-the-first.md) A second loss hid the first from a recovery program
+- [MG3](bugs/MG3-deleveraging-passed-over-the-first-in-line.md) Deleveraging passed over the account that was first in line
 - [AC1](bugs/AC1-a-revoked-key-passed-auth.md) A revoked key kept its connection for orders, and passed `auth`
 - [AC2](bugs/AC2-passwords-went-to-a-revoked-key.md) Nodes and commands sent passwords to a front end's revoked key
 - [AC3](bugs/AC3-pings-ended-the-web-server.md) One WebSocket with no key ended the web server
@@ -916,9 +918,9 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X12](bugs/X12-a-killed-relay-forgot-its-last-records.md) A killed relay forgot records that clients had heard of
 - [X18](bugs/X18-misleading-diagnostics.md) Some diagnostics mislead while disks are stalled or full
 - [X19](bugs/X19-given-up-records-held-up-a-start.md) A relay's abandoned records held up a start
-- [X20](bugs/X20-a-damaged-archive-disconnects-readers.md) A damaged archive beside a fenced snapshotter disconnects readers
-- [X23](bugs/X23-a-poisoned-login-cannot-be-rejected.md) A poisoned login cannot be rejected
-- [X26](bugs/X26-some-state-is-not-counted.md) Some state is not counted against the heap
+- [X20](bugs/X20-a-damaged-archive-disconnects-readers.md) A damaged archive beside a fenced snapshotter disconnected readers
+- [X23](bugs/X23-a-poisoned-login-cannot-be-rejected.md) A poisoned login could not be rejected
+- [X26](bugs/X26-some-state-is-not-counted.md) Some state was not counted against the heap
 - [X27](bugs/X27-an-old-node-can-start-after-an-activation.md) An old sequencer, relay or front end can start after an activation
 - [X28](bugs/X28-a-relay-deleted-a-living-relays-memory.md) A relay deleted the shared memory of a living one
 - [X31](bugs/X31-a-shut-out-disk-blocked-the-next-start.md) A disk that was shut out blocked the next start
@@ -928,3 +930,12 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [Z2](bugs/Z2-an-auction-gave-icebergs-away.md) An auction's updates gave icebergs away
 - [Z7](bugs/Z7-a-key-reached-sub-accounts.md) An API key could read sub-accounts and move their funds
 - [Z11](bugs/Z11-a-hung-fix-front-end-kept-orders-for-15-seconds.md) A FIX front end that hung kept its sessions' orders for 15 s
+- [CE1](bugs/CE1-the-model-shared-a-ticks-cancels.md) The reference model shared a tick's cancels with its liquidations
+- [KR1](bugs/KR1-a-live-order-was-called-unknown.md) A replace was told that a live order was unknown
+- [SG1](bugs/SG1-a-stale-snapshotter-kept-a-backups-files-fresh.md) A stale snapshotter kept a backup's files looking fresh
+- [SG2](bugs/SG2-commands-waited-for-postgresql-for-ever.md) Commands waited for PostgreSQL for ever
+- [SG3](bugs/SG3-a-repeated-promotion-waited-for-its-own-stream.md) A repeated `promote` waited for the stream of its own promotion to stop
+- [SG4](bugs/SG4-a-sequencer-took-the-old-sites-checkpoint.md) A sequencer that had missed a promotion took the old site's checkpoint, and never became ready
+- [SG5](bugs/SG5-a-standbys-sequencers-seemed-to-win-and-to-lag.md) A standby's sequencers seemed to win elections, and to be ready far behind
+- [UG1](bugs/UG1-keys-were-signed-with-another-key.md) Keys were signed with another authority's key
+- [UG2](bugs/UG2-tools-trusted-a-retired-authority.md) Web servers and price feeds trusted a retired authority

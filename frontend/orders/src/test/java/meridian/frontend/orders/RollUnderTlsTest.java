@@ -50,7 +50,7 @@ class RollUnderTlsTest {
         List<BareClient> queue = IntStream.range(0, 10)
                 .mapToObj(place -> BareClient.loggedIn(venue, 1, FIRST_OF_CROWD + place, 0))
                 .toList();
-        venue.frontEnd(1).drain(SECONDS.toNanos(1));
+        Future<Void> drained = venue.frontEnd(1).drain(SECONDS.toNanos(1));
         for (int second = 1; second <= 65; second++) {
             queue.stream()
                     .filter(client -> !client.closed)
@@ -64,6 +64,7 @@ class RollUnderTlsTest {
         }
 
         assertThat(queue).allMatch(client -> client.closed);
+        assertThat(drained).isDone();
     }
 
     @Test
