@@ -20,7 +20,7 @@ From that version, the role Supervision can also no longer enable a revoked API 
 
 No rule can mend the other two points.
 
-A clerk who gives a locked-out trader a new password sends the same request as one who keeps it, since the venue knows traders only by their passwords. Refusing that for funded accounts would give the same power to whichever role may then do it.
+A clerk who gives a locked-out trader a new password sends the same request as one who keeps it, since the venue knows traders only by their passwords. Leaving funded accounts to the role Treasury would not help, since the clerk could open a session before the first deposit and keep it. Only a second person's approval, or a secret that the trader alone has, would end it, and the venue has neither.
 
 A wash trade between two accounts is the same two orders as a trade between strangers. A stop that goes by the last trade must follow the second, and so follows the first. One that goes by a perpetual's mark cannot be set off so.
 

@@ -1,6 +1,6 @@
 # X8: On a nearly full venue, a restart can change a finished order's web ID
 
-Status: open.
+Status: partly fixed. The answer to a duplicate can still give such an order a second ID, which finds it too.
 
 Found by: the work that [journal 630](../630-request-ends-are-bounded.md) describes.
 
@@ -14,15 +14,17 @@ Each start adds 32 bytes for each session that has traded, and none can be refus
 
 ## Fix
 
-There is none. Journal 630 has the five designs that were weighed, of which two were built. Starts have no bound and memory has one, so the core must in the end forget, or else stop withdrawals.
+Starts have no bound and memory has one, so the core must in the end forget. But every read of a finished order has the record that accepted it, either from the core or from the SQL history, and timelines themselves are never forgotten.
+So where a session's ends have a gap, the web server now names an order by that record, and judges an `orderId` by it too. From cluster version 5 the core keeps each session's oldest end, without which a gap could not be told from the time before a migrated venue kept ends.
 
-The web server could name a finished order by its record instead. But it could then no longer tell a lost order's ID from a true one without the SQL history, which is optional. That was not built.
-Traders cannot bring this about: it takes 27 starts with 60,000 busy sessions on a venue that is already full. A larger heap ends it.
+The rejection of a duplicate has only the session and the request's number. It must be answered without the history, which is optional, so it keeps the later name. Reads accept both names.
+
+Refusing a session's orders when there is no room for its end would also end the bug, by stopping all trading at the 28th start of a full venue. That does more harm than a second name.
 
 ## Test
 
-`RequestEndsTest.aFullVenueForgetsNoEnd` is expected to fail.
+`IdsTest`, and `RequestEndsTest.aSessionsOldestEndStaysEvenIfItIsItsOnlyOne`. `RequestEndsTest.aFullVenueForgetsNoEnd` is expected to fail.
 
 ## Cost
 
-None.
+A session on a full venue can keep one more end of 32 bytes. A page of the history takes one more look-up for each order whose session has no end for the timeline before that order's.

@@ -82,11 +82,22 @@ class MigrationTest {
             Shell.succeed(directory, "up");
             assertThat(Shell.succeed(directory, "order buy 0.01 BTC-USD")).containsIgnoringCase("filled");
             assertThat(Shell.succeed(directory, "order buy 0.01 BTC-PERP")).containsIgnoringCase("filled");
+            assertThatNoRollbackEndsAProtectionUnseen(directory);
             Shell.succeed(directory, "hashes");
             assertNobodyWasFenced(directory);
             Shell.succeed(directory, "down --erase");
             assertThat(directory).doesNotExist();
         }
+    }
+
+    /** Only a migrated venue can still go back to version 3. */
+    private static void assertThatNoRollbackEndsAProtectionUnseen(Path directory) {
+        Shell.succeed(directory, "cluster-version --activate 4");
+        Shell.succeed(directory, "protect --fills 5");
+        assertThat(Shell.on(directory, "cluster-version --roll-back").output()).contains("the accounts [11]");
+
+        Shell.succeed(directory, "protect --off");
+        assertThat(Shell.succeed(directory, "cluster-version --roll-back")).contains("version 3 is active");
     }
 
     /** As docs/history.md says. */

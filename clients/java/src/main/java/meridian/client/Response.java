@@ -75,6 +75,38 @@ public sealed interface Response {
             implements Response {
         /** In place of the notional, in quote atoms, of a fill from before cluster version 5. */
         public static final long NOT_REPORTED = Long.MIN_VALUE;
+
+        /** As release 0.4.0 has it. */
+        public OrderFilled(
+                Header header,
+                long orderRef,
+                long executionId,
+                int instrumentId,
+                Side side,
+                Liquidity liquidity,
+                long price,
+                long quantity,
+                long openQuantity,
+                long fee,
+                long proceeds,
+                long funding,
+                long balance) {
+            this(
+                    header,
+                    orderRef,
+                    executionId,
+                    instrumentId,
+                    side,
+                    liquidity,
+                    price,
+                    quantity,
+                    openQuantity,
+                    fee,
+                    proceeds,
+                    funding,
+                    balance,
+                    NOT_REPORTED);
+        }
     }
 
     record OrderCancelled(Header header, long orderRef, long quantity, CancelReason reason) implements Response {}

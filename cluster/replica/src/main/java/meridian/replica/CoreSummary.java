@@ -1,5 +1,6 @@
 package meridian.replica;
 
+import java.util.List;
 import meridian.core.Core;
 import meridian.core.view.ControlView;
 import meridian.core.view.NodeView;
@@ -20,6 +21,7 @@ record CoreSummary(
         VersionView version,
         int rules,
         int rulesInUse,
+        List<Integer> guardedAccounts,
         long lastSwitch,
         long lastMarker,
         long lastMarkerTimeNanos,
@@ -42,7 +44,13 @@ record CoreSummary(
     }
 
     static CoreSummary of(
-            Core core, int nodeId, long requests, int lastMarkerProposer, int rulesInUse, long lastOwnProceed) {
+            Core core,
+            int nodeId,
+            long requests,
+            int lastMarkerProposer,
+            int rulesInUse,
+            List<Integer> guardedAccounts,
+            long lastOwnProceed) {
         ControlView control = core.control();
         return new CoreSummary(
                 core.sequence(),
@@ -52,6 +60,7 @@ record CoreSummary(
                 control.version(),
                 control.lastSwitchSequence() == 0 ? control.rules() : control.lastSwitchRules(),
                 rulesInUse,
+                guardedAccounts,
                 control.lastSwitchSequence(),
                 control.lastMarker(),
                 control.lastMarkerTimeNanos(),

@@ -42,6 +42,7 @@ final class ReplicaStatus {
     private volatile long lastSwitch;
     private volatile int rules;
     private volatile int rulesInUse;
+    private volatile List<Integer> guardedAccounts = List.of();
     private volatile int[] witnesses = {};
     private volatile boolean uncertified;
     private volatile boolean outOfTouch;
@@ -91,6 +92,7 @@ final class ReplicaStatus {
         admin.fact("state", () -> state.label());
         admin.fact("chain", () -> hex(certifiedChain));
         admin.fact("witnesses", () -> witnesses);
+        admin.view("guarded-accounts", parameters -> guardedAccounts);
         admin.fact("fences", () -> fences);
         admin.readiness("replica", this::whyNotReady);
     }
@@ -150,6 +152,7 @@ final class ReplicaStatus {
         lastSwitch = core.lastSwitch();
         rules = core.rules();
         rulesInUse = core.rulesInUse();
+        guardedAccounts = core.guardedAccounts();
     }
 
     /** In a long replay the chain value is soon gone, and the pair that was shown before is still true. */

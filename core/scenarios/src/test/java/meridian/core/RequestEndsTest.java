@@ -106,12 +106,12 @@ class RequestEndsTest {
             naming.add(endsOf(sessions[0]).get(0));
             restartAfterARequestFromEach(2);
         }
-        assertThat(endsOf(sessions[0])).containsAll(naming).hasSize(naming.size() + 1);
+        assertThat(endsOf(sessions[0])).containsAll(naming).hasSize(naming.size() + 2);
 
         send.massCancel(sessions[0], 0);
         venue.order(sessions[0], 1, Side.Buy, 1, PRICE);
         restartAfterARequestFromEach(5);
-        assertThat(endsOf(sessions[0])).hasSize(naming.size() + 1);
+        assertThat(endsOf(sessions[0])).hasSize(naming.size() + 2);
     }
 
     @Test
@@ -131,6 +131,21 @@ class RequestEndsTest {
 
         assertThat(endsOf(sessions[0])).hasSize(kept + 2);
         assertThat(copy.chain()).isEqualTo(venue.core.chain());
+    }
+
+    @Test
+    void aSessionsOldestEndStaysEvenIfItIsItsOnlyOne() {
+        int quiet = venue.open(sessions.length + 1, 1);
+        fillWithOrders();
+        restartAfterARequestFromEach(MANY_RESTARTS);
+        End oldest = endsOf(quiet).get(0);
+
+        for (int each = 0; each < 3; each++) {
+            send.massCancel(quiet, 0);
+            send.startTimeline(++timelines, TimelineCause.ColdStart);
+        }
+
+        assertThat(endsOf(quiet)).containsExactly(new End(timelines - 1, 3), oldest);
     }
 
     @Test

@@ -63,6 +63,19 @@ public record VenueTimelines(List<Timeline> all, Map<Integer, List<RequestsEnd>>
         return timeline;
     }
 
+    /** Whether {@link #ofOrder(int, long)} may be too late a timeline, since a full venue forgets ends that name no open order. */
+    public boolean mayHaveForgotten(int sessionId, long orderRef) {
+        List<RequestsEnd> ends = endsOf(sessionId);
+        for (int index = 0; index < ends.size(); index++) {
+            if (ends.get(index).lastClientOrderId() < Quotes.clientOrderIdOf(orderRef)) {
+                return index > 0
+                        && ends.get(index - 1).timelineNumber()
+                                > ends.get(index).timelineNumber() + 1;
+            }
+        }
+        return false;
+    }
+
     public Optional<Timeline> newestAfterLoss() {
         return all.stream().filter(Timeline::followsALoss).reduce((earlier, later) -> later);
     }

@@ -79,7 +79,11 @@ public final class RequestEnds extends DenseTable {
         NavigableSet<Long> open = idsOfOpenOrders(session);
         for (int later = NONE, row = newest.of(session.id()); row != NONE; later = row, row = getInt(row, EARLIER)) {
             int earlier = getInt(check(row), EARLIER);
-            if (open.subSet(lastIdOf(earlier), false, lastIdOf(row), true).isEmpty()) {
+            // With the oldest, a finished order's name can be worked out again from its record.
+            boolean mustStay = earlier == NONE && state.version.active() >= 5;
+            if (!mustStay
+                    && open.subSet(lastIdOf(earlier), false, lastIdOf(row), true)
+                            .isEmpty()) {
                 if (later == NONE) {
                     newest.put(session.id(), earlier);
                 } else {

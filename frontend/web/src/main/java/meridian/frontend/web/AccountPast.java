@@ -37,19 +37,19 @@ record AccountPast(Markets markets, HistoryAccess.Visit history, Ids ids, Accoun
         OrderFilter filter = OrderFilter.of(query);
         var endings = new AccountHistory.Endings(
                 !status.equals("Cancelled"), !status.equals("Filled"), filter.plain(), filter.stops());
-        Optional<OrderName> name = OrderRequests.name(query, ids);
+        Optional<OrderName> name = OrderRequests.name(query, idsOf(Ids.claimedBy(query)));
         Page page = page(query);
         AccountHistory.Books books = books(query);
         if (name.isPresent()) {
             return Documents.page(
-                    find(name.get(), books).stream()
+                    documents(find(name.get(), books).stream()
                             .filter(order -> order.openQuantity() == 0
                                     && books.instrumentIds()
                                             .contains(order.terms().instrumentId()))
                             .filter(order -> order.isCancelled() ? endings.cancelled() : endings.filled())
                             .filter(order -> order.changedNanos() >= page.fromNanos()
                                     && order.changedNanos() <= page.throughNanos())
-                            .map(this::document),
+                            .toList()),
                     "");
         }
         if (page.fromNanos() == 0 || !query.has("cursor")) {
@@ -83,13 +83,13 @@ record AccountPast(Markets markets, HistoryAccess.Visit history, Ids ids, Accoun
 
     private JsonObject ended(Stream<OrderState> orders, Optional<Page> next, boolean isAmongOlder) {
         return Documents.page(
-                orders.map(this::document), cursor(next, isAmongOlder ? LongStream.of(1) : LongStream.empty()));
+                documents(orders.toList()), cursor(next, isAmongOlder ? LongStream.of(1) : LongStream.empty()));
     }
 
     JsonObject fills(Query query) {
         // ccxt's fetchMyTrades sends this unasked, and must not miss a liquidation.
         query.allow("execType", "Trade");
-        Optional<OrderName> name = OrderRequests.name(query, ids);
+        Optional<OrderName> name = OrderRequests.name(query, idsOf(Ids.claimedBy(query)));
         Page asked = page(query);
         AccountHistory.Books books = books(query);
         if (name.isEmpty()) {
@@ -109,8 +109,10 @@ record AccountPast(Markets markets, HistoryAccess.Visit history, Ids ids, Accoun
 
     private JsonObject fills(AccountHistory.Books books, OrderState.Id order, Page page) {
         List<AccountHistory.Fill> fills = read(past -> past.fills(books, order, page));
+        Ids names = idsOf(fills.stream().map(AccountHistory.Fill::order));
         return Documents.page(
-                fills.stream().map(fill -> AccountDocuments.execution(fill, markets.withId(fill.instrumentId()), ids)),
+                fills.stream()
+                        .map(fill -> AccountDocuments.execution(fill, markets.withId(fill.instrumentId()), names)),
                 cursor(page.after(fills, AccountHistory.Fill::timeNanos), LongStream.empty()));
     }
 
@@ -172,8 +174,17 @@ record AccountPast(Markets markets, HistoryAccess.Visit history, Ids ids, Accoun
                 leastSequence, sql -> question.ask(new AccountHistory(sql, account.accountId(), markets::valueOf)));
     }
 
-    private JsonObject document(OrderState order) {
-        return AccountDocuments.order(order, markets.withId(order.terms().instrumentId()), ids);
+    private Stream<JsonObject> documents(List<OrderState> orders) {
+        Ids names = idsOf(orders.stream().map(OrderState::id));
+        return orders.stream()
+                .map(order -> AccountDocuments.order(
+                        order, markets.withId(order.terms().instrumentId()), names));
+    }
+
+    private Ids idsOf(Stream<OrderState.Id> orders) {
+        List<OrderState.Id> doubtful =
+                orders.filter(ids::mayBeForgotten).distinct().toList();
+        return doubtful.isEmpty() ? ids : new Ids(ids.timelines(), read(past -> past.acceptances(doubtful)));
     }
 
     private AccountHistory.Books books(Query query) {

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,9 @@ record OrderList(List<OwnOrder> orders, String cursor, Ids ids, AccountStatement
 
     /** Empty if the request names an order that only the history can have. */
     static Optional<OrderList> ask(Key key, Query query, QueryClient venue, Set<Integer> bookIds, Ids ids) {
+        if (ids.cannotJudge(query)) {
+            return Optional.empty();
+        }
         Optional<OrderName> name = OrderRequests.name(query, ids);
         OrderFilter filter = OrderFilter.of(query);
         int limit = query.limit(MOST_ORDERS, MOST_ORDERS);
@@ -36,7 +40,7 @@ record OrderList(List<OwnOrder> orders, String cursor, Ids ids, AccountStatement
         if (name.isPresent()) {
             return venue.order(0, name.get())
                     .filter(order -> bookIds.contains(order.instrumentId()))
-                    .map(order -> new OrderList(List.of(order), "", ids, key.shownAccount(venue)));
+                    .map(order -> new OrderList(List.of(order), "", idsOf(order, ids), key.shownAccount(venue)));
         }
         List<OwnOrder> older = filter.openOrders(venue, bookIds).stream()
                 .filter(order -> rank(order) < beforeRank)
@@ -44,6 +48,12 @@ record OrderList(List<OwnOrder> orders, String cursor, Ids ids, AccountStatement
                 .toList();
         String cursor = older.size() <= limit ? "" : ids.cursor(LongStream.of(rank(older.get(limit - 1))));
         return Optional.of(new OrderList(older.stream().limit(limit).toList(), cursor, ids, key.shownAccount(venue)));
+    }
+
+    private static Ids idsOf(OwnOrder order, Ids ids) {
+        return new Ids(
+                ids.timelines(),
+                Map.of(new OrderState.Id(order.sessionId(), order.orderRef()), Quotes.sequenceOf(order.orderId())));
     }
 
     private static long rank(OwnOrder order) {

@@ -164,8 +164,22 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
 
     /** 0 if the history lacks it. */
     public long acceptedNanos(OrderState.Id id) throws SQLException {
+        return ofAcceptance("time_nanos", id);
+    }
+
+    /** The number of the record that accepted each, or 0 if the history lacks that. */
+    public Map<OrderState.Id, Long> acceptances(List<OrderState.Id> orders) throws SQLException {
+        Map<OrderState.Id, Long> records = new HashMap<>();
+        for (OrderState.Id id : orders) {
+            records.put(id, ofAcceptance("sequence", id));
+        }
+        return records;
+    }
+
+    private long ofAcceptance(String column, OrderState.Id id) throws SQLException {
         return numberOrZero(
-                "select time_nanos from order_events where account_id = ? and session_id = ? and order_ref = ? and event = 'Accepted' limit 1",
+                "select " + column
+                        + " from order_events where account_id = ? and session_id = ? and order_ref = ? and event = 'Accepted' limit 1",
                 accountId,
                 id.sessionId(),
                 id.orderRef());

@@ -138,7 +138,7 @@ final class Memory {
                 && session.kind == SessionKind.Trader
                 && !session.requestEnds.contains(session.requests)) {
             Counts more = after(next -> next.requestEnds++);
-            boolean replaces = more.footprint() > room() * 31 / 32 && session.forgetRequestEnd();
+            boolean replaces = more.footprint() > room() * 31 / 32 && session.forgetRequestEnd(venue.version >= 5);
             counts = replaces ? counts : more;
             session.requestEnds.add(session.requests);
         }

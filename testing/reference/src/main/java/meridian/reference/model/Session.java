@@ -122,8 +122,11 @@ final class Session {
     }
 
     /** Returns whether it had one that covers no open order. */
-    boolean forgetRequestEnd() {
+    boolean forgetRequestEnd(boolean keepsOldest) {
         NavigableSet<Long> spare = new TreeSet<>(requestEnds);
+        if (keepsOldest) {
+            spare.pollFirst();
+        }
         for (Order order : ordersByRef.values()) {
             Long covering = requestEnds.ceiling(order.ref % MassQuotes.REF_PER_ENTRY);
             if (covering != null) {

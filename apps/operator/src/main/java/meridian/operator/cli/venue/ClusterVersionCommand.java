@@ -1,10 +1,12 @@
 package meridian.operator.cli.venue;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import meridian.client.OperatorClient;
 import meridian.client.RejectedException;
@@ -30,6 +32,9 @@ import picocli.CommandLine.Option;
             "It decides which messages, state and rules exist. See docs/runbooks/upgrade-and-rollback.md."
         })
 public final class ClusterVersionCommand extends OperatorCommand {
+    /** A replica makes that list once a second. */
+    private static final Duration GUARDED_LIST_AGE = Duration.ofMillis(1_500);
+
     @ArgGroup
     private Change change;
 
@@ -152,10 +157,27 @@ public final class ClusterVersionCommand extends OperatorCommand {
             throw new OperatorException("cluster version " + active + " is " + halfFinal(active));
         }
         boolean rulesFit = replica.number("rules_in_use") <= KnownVersions.ALL.newestRules(finalised);
-        return finalised == ClusterVersions.FIRST && rulesFit ? windDownTo(finalised) : setVersion(finalised);
+        return finalised == ClusterVersions.FIRST && rulesFit ? windDownTo(finalised, replica) : setVersion(finalised);
     }
 
-    private int windDownTo(int version) {
+    /** Version 3 has no message in which to tell a maker that its safeguards have ended, so none may be left to trade on without them. */
+    private void refuseGuardedAccounts(NodeStatus replica) {
+        if (replica.number("cluster_version_max") < 5) {
+            return; // Its release cannot say.
+        }
+        LockSupport.parkNanos(GUARDED_LIST_AGE.toNanos());
+        int[] guarded = venue().cluster()
+                .view(replica.node(), "guarded-accounts", int[].class)
+                .orElseThrow(() -> new OperatorException(replica.name() + " did not answer, so nothing was changed"));
+        if (guarded.length > 0) {
+            throw new OperatorException(
+                    "version 3 would end the protections and cancel timers of the accounts " + Arrays.toString(guarded)
+                            + " without telling them. Have them turn those off, or block the accounts until they know");
+        }
+    }
+
+    private int windDownTo(int version, NodeStatus replica) {
+        refuseGuardedAccounts(replica);
         out().printf(
                         "Cancelling the orders that version %d lacks. If this is interrupted, run it again,"
                                 + " or stay on version %d with --activate.%n",
