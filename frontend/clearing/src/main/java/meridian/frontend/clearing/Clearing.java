@@ -63,6 +63,7 @@ public final class Clearing extends FrontEnd {
     private final Node node;
     private final Network network;
     private final Ingress ingress;
+    private long leaderlessAtNanos = clock().nanoTime();
     private final Int2ObjectHashMap<Engine> engines = new Int2ObjectHashMap<>();
     private Listings listings;
     private final RequestRoom requestRoom = new RequestRoom();
@@ -146,8 +147,18 @@ public final class Clearing extends FrontEnd {
             ticketsRenewedNanos = nowNanos;
             allEngines.forEach(engine -> engine.renewTicket(replicas()));
         }
-        finishing.removeIf(isDone -> isDone.test(nowNanos));
+        for (int index = finishing.size() - 1; index >= 0; index--) { // One may add another.
+            if (finishing.get(index).test(nowNanos)) {
+                finishing.remove(index);
+            }
+        }
+        leaderlessAtNanos = ingress.available() ? leaderlessAtNanos : nowNanos;
         return ingress.poll(nowNanos);
+    }
+
+    /** For how long the venue is known to have been sequencing without a break. */
+    long sequencingNanos(long nowNanos) {
+        return nowNanos - leaderlessAtNanos;
     }
 
     @Override
@@ -202,7 +213,7 @@ public final class Clearing extends FrontEnd {
     }
 
     /** The core refuses it if the password or the holder of the session has changed since it was checked. */
-    void logOn(Engine engine, long token, Logon logon, LoginVerdict checked) {
+    void logOn(Engine engine, long token, Logon logon, LoginVerdict checked, boolean isTested) {
         submit(
                 engine,
                 begin(new ClearingLogonEncoder())
@@ -214,6 +225,7 @@ public final class Clearing extends FrontEnd {
                         .resets(logon.resets() ? Flag.Yes : Flag.No)
                         .firstUnseen(checked.lastResponse() + 1)
                         .sendingTime(logon.sentEpochMilli())
+                        .tested(isTested ? Flag.Yes : Flag.No)
                         .passwordMark(checked.passwordMark()));
     }
 
