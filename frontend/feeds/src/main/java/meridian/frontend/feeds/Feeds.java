@@ -101,6 +101,13 @@ public final class Feeds extends FrontEnd {
     }
 
     @Override
+    protected void onSkip() {
+        books.onSkip();
+        copies.onSkip();
+        conflation.onSkip();
+    }
+
+    @Override
     protected void onGap() {
         books = new Books();
         copies.clear();
@@ -112,7 +119,7 @@ public final class Feeds extends FrontEnd {
     protected int poll(long nowNanos) {
         books.poll(replicas());
         snapshots.poll(nowNanos);
-        return publish(nowNanos) + conflation.poll(nowNanos, turns());
+        return publish(nowNanos) + conflation.poll(nowNanos, replicas().venueNanos(), turns());
     }
 
     @Override
