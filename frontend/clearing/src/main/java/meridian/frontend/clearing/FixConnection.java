@@ -141,7 +141,7 @@ final class FixConnection extends ClientConnection {
 
     @Override
     protected boolean isBacklogged() {
-        return probation != null ? probation.hasReadEnough() : session != null && session.isBacklogged();
+        return probation != null ? probation.isFull() : session != null && session.isBacklogged();
     }
 
     @Override

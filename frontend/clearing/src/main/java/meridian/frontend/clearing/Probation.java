@@ -39,8 +39,8 @@ final class Probation {
         return isPassed;
     }
 
-    boolean hasReadEnough() {
-        return isPassed || keptBytes > MOST_KEPT_BYTES;
+    boolean isFull() {
+        return keptBytes > MOST_KEPT_BYTES;
     }
 
     DirectBuffer kept() {
