@@ -45,7 +45,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @Timeout(900)
 class ChangedClusterFileTest {
-    private static final String IN_EVERY_BUILD = "name|cluster_id|settings|id of (seq|match).*";
+    private static final String IN_EVERY_BUILD = "name|cluster_id|settings|id of (seq|match).*|roles of relay.*";
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private record Row(String key, String of, UnaryOperator<String> edit) {

@@ -5,6 +5,8 @@ import static meridian.operator.TwoSites.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -51,6 +53,9 @@ class CommandFaultsTest {
     private static final List<Integer> FEW_STEPS = List.of(1, 7);
 
     private static final String EAST_MEMBERS = "members --set east-sequencer-1,east-sequencer-2,east-sequencer-3";
+    private static final int NEXT = TwoSiteFinalisationTest.NEXT;
+    private static final String ACTIVATE = "cluster-version --activate " + NEXT;
+    private static final String ROLL_BACK = "cluster-version --roll-back";
     private static final String NEVER = "(?!)";
 
     private static final Pattern NOTHING_LEFT_TO_DO = Pattern.compile("(?i)already|nothing to roll back");
@@ -77,6 +82,8 @@ class CommandFaultsTest {
 
     private final Executor threads =
             task -> new Daemons("command").newThread(task).start();
+    private Path home;
+    private boolean hasTheNextRelease;
     private TwoSites sites;
     private Switchboard switchboard;
     private int trial = 100;
@@ -202,7 +209,28 @@ class CommandFaultsTest {
                         () -> {
                             awaitEveryNode();
                             finish("move east");
-                        }));
+                        }),
+                new Row(
+                        ACTIVATE,
+                        "east-relay-1",
+                        NEVER,
+                        nothing,
+                        () -> says("cluster-version", NEXT + " is active"),
+                        () -> finish(ROLL_BACK)),
+                new Row(
+                        ROLL_BACK,
+                        "east-matching-1",
+                        NEVER,
+                        () -> finish(ACTIVATE),
+                        () -> says("cluster-version", (NEXT - 1) + " is active"),
+                        nothing),
+                new Row(
+                        "cluster-version --finalise " + NEXT,
+                        "west-sequencer-1",
+                        NEVER,
+                        () -> finish(ACTIVATE),
+                        () -> says("cluster-version", NEXT + " is active, and final."),
+                        this::openOnTheNextRelease));
     }
 
     Stream<Arguments> cases() {
@@ -214,6 +242,7 @@ class CommandFaultsTest {
 
     @BeforeAll
     void openBothSites(@TempDir Path directory) throws IOException {
+        home = directory;
         sites = TwoSites.unstarted(new ClusterLayout(directory)
                 .set(Setting.WARM_UP_MS, 0)
                 .set(Setting.ELECTION_TIMEOUT_MS, 1_000)
@@ -234,6 +263,17 @@ class CommandFaultsTest {
         switchboard = new Switchboard(sites.at(EAST));
     }
 
+    private void openOnTheNextRelease() {
+        stopEverything();
+        try {
+            sites = TwoSiteFinalisationTest.onTheNextRelease(Files.createTempDirectory(home, "next"));
+            switchboard = new Switchboard(sites.at(EAST));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        hasTheNextRelease = true;
+    }
+
     @AfterAll
     void stopEverything() {
         CloseHelper.closeAll(switchboard, sites);
@@ -242,6 +282,9 @@ class CommandFaultsTest {
     @ParameterizedTest(name = "{0} {1}")
     @MethodSource("cases")
     void itFinishesWhenRepeatedOrNamesTheCause(Row row, Fault fault) throws Exception {
+        if (row.words.startsWith("cluster-version") && !hasTheNextRelease) {
+            openOnTheNextRelease();
+        }
         if (fault == Fault.KILLED) {
             int kills = 0;
             for (int step : CHOSEN.isEmpty()

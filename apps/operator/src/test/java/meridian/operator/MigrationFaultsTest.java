@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 import meridian.migration.FileTrees;
@@ -101,6 +102,20 @@ class MigrationFaultsTest {
             assertThat(contents()).as("undone after change " + changes).isEqualTo(before);
         }
         assertThat(changes).isGreaterThan(100);
+    }
+
+    @Test
+    void aSecondCommandIsRefusedWhileTheFirstIsAtWork() throws IOException {
+        AtomicBoolean tried = new AtomicBoolean();
+        Runnable second = () -> {
+            if (!tried.getAndSet(true)) {
+                assertThatThrownBy(() -> Shell.succeedInOwnProcess(venue, "migrate --undo"))
+                        .hasMessageContaining("another 'meridian migrate' is at work");
+            }
+        };
+
+        assertThat(migration().interruptedBy(second).run(() -> jars)).isTrue();
+        assertThat(tried).isTrue();
     }
 
     private void assertThatNoNodeWouldRunOnAMixture(Map<Path, Integer> before, Map<Path, Integer> after)

@@ -31,7 +31,7 @@ final class Switchboard implements AutoCloseable {
     /** Besides its own name, an admin port answers to this one. */
     private static final String TUNNEL = "127.0.0.1";
 
-    private static final Pattern ACTION = Pattern.compile("POST");
+    private static final Pattern ACTION = Pattern.compile("POST (?!/admin/session-turn)");
     private static final Pattern REQUEST = Pattern.compile("(?s)..U");
 
     private final ExecutorService threads = Executors.newCachedThreadPool(new Daemons("switchboard"));

@@ -22,15 +22,13 @@ import org.junit.jupiter.api.io.TempDir;
 /** A promotion must not lose a finalisation that the old site's nodes know of. */
 @Timeout(900)
 class TwoSiteFinalisationTest {
-    private static final int NEXT = KnownVersions.ALL.newest() + 1;
+    static final int NEXT = KnownVersions.ALL.newest() + 1;
 
     @Test
     void itBeginsAtTheStandbyAndFromThenOnCanOnlyBeFinished(@TempDir Path directory) throws IOException {
-        Distribution next = ClusterVersionCommandTest.nextRelease(directory);
-        Launch launch = Launch.supervised().withFlags("-XX:TieredStopAtLevel=1").with(next);
-        try (TwoSites sites = new TwoSites(TwoSites.smallLayout(directory), Duration.ofMillis(2), launch)) {
+        try (TwoSites sites = onTheNextRelease(directory)) {
             Path east = sites.at(EAST).directory();
-            activateTheNextVersion(sites, next);
+            activateTheNextVersion(sites);
             sites.at(WEST).process("west-sequencer-2").kill();
             sites.at(WEST).process("west-sequencer-3").kill();
 
@@ -51,7 +49,10 @@ class TwoSiteFinalisationTest {
     }
 
     /** A witness proposes the Genesis, so the venue begins on this release's version. */
-    private static void activateTheNextVersion(TwoSites sites, Distribution next) throws IOException {
+    static TwoSites onTheNextRelease(Path directory) throws IOException {
+        Distribution next = ClusterVersionCommandTest.nextRelease(directory);
+        Launch launch = Launch.supervised().withFlags("-XX:TieredStopAtLevel=1").with(next);
+        TwoSites sites = new TwoSites(TwoSites.smallLayout(directory), Duration.ofMillis(2), launch);
         List<String> witnesses = List.of("east-matching-1", "east-matching-2", "east-matching-3");
         witnesses.forEach(witness -> sites.at(EAST).start(witness, Distribution.current()));
         sites.openAtEast();
@@ -60,6 +61,10 @@ class TwoSiteFinalisationTest {
         sites.start(WEST);
         sites.startUntilReady(EAST);
         sites.startUntilReady(WEST);
+        return sites;
+    }
+
+    private static void activateTheNextVersion(TwoSites sites) {
         Await.until("the activation", PATIENCE, () -> {
             Shell.Result result = Shell.on(sites.at(EAST).directory(), "cluster-version --activate " + NEXT);
             return Await.unless(result.status() == 0, result.output());

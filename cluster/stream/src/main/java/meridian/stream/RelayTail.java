@@ -8,6 +8,7 @@ import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.config.ConfigException;
 import meridian.platform.net.Network;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.links.Feed;
@@ -78,7 +79,7 @@ public final class RelayTail implements StreamTail {
             }
         }
         if (local.isEmpty()) {
-            throw new IllegalArgumentException(
+            throw new ConfigException(
                     node.config().name() + " needs a relay on " + node.config().host());
         }
         this.relays = local.toArray(LocalRelay[]::new);

@@ -192,6 +192,15 @@ public final class Cluster {
         }
     }
 
+    /** Empty if the node refuses, or does not answer in time. */
+    public Optional<JsonNode> quickAction(NodeConfig node, String name, Map<String, ?> parameters, Duration timeout) {
+        try {
+            return Optional.of(admin.action(node, name, parameters, timeout));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
     public JsonNode fault(NodeConfig node, String name, Map<String, ?> parameters) {
         try {
             return admin.fault(node, name, parameters);

@@ -79,7 +79,7 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
     }
 
     private <T> T inTurn(Supplier<T> use) {
-        return takesOver ? use.get() : SessionTurn.during(passwords, sessionId, use);
+        return takesOver ? use.get() : SessionTurn.during(cluster, passwords, sessionId, use);
     }
 
     /** A number beyond all that had been confirmed to anybody before the call: that of a login, which ends the session's last. */

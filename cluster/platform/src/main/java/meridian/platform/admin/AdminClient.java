@@ -123,7 +123,12 @@ public final class AdminClient {
 
     /** Returns the action's result. If the node refuses, the exception gives its reason. */
     public JsonNode action(NodeConfig node, String name, Map<String, ?> parameters) throws IOException {
-        return JSON.readTree(request(node, "POST", "/admin/" + name + query(parameters), ACTION_TIMEOUT));
+        return action(node, name, parameters, ACTION_TIMEOUT);
+    }
+
+    public JsonNode action(NodeConfig node, String name, Map<String, ?> parameters, Duration timeout)
+            throws IOException {
+        return JSON.readTree(request(node, "POST", "/admin/" + name + query(parameters), timeout));
     }
 
     /** For a client that has the caller's own key. */

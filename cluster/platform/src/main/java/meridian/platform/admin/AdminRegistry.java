@@ -171,9 +171,9 @@ public final class AdminRegistry implements Admin {
         return filesByPath.get(path);
     }
 
-    /** Records who asked for an action. Asking for a hash changes nothing, and would crowd out the timeline. */
+    /** Records who asked for an action. Asking for a hash or for a turn changes nothing of the venue, and would crowd out the timeline. */
     void audit(String operator, String path, Map<String, String> parameters) {
-        if (path.equals(ACTIONS + "hash")) {
+        if (path.equals(ACTIONS + "hash") || path.equals(ACTIONS + "session-turn")) {
             return;
         }
         event("action", 0, operator + " asked for " + path + " " + parameters);

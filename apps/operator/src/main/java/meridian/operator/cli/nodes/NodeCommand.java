@@ -15,6 +15,7 @@ import meridian.operator.cluster.Cluster;
 import meridian.operator.console.Console;
 import meridian.operator.local.Distribution;
 import meridian.operator.upgrade.StopClaims;
+import meridian.operator.venue.TurnsAcrossMachines;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -97,6 +98,7 @@ public final class NodeCommand extends ClusterCommand {
         }
         node.onStop(DirectoryInUse.mark(config.directory()));
         StopClaims.serve(node);
+        TurnsAcrossMachines.serve(node.admin());
         ActionCopies actions = ActionCopies.start(node, () -> ClusterFile.read(target.file()));
         Console.serve(cluster, node);
         node.admin().action("readdress", parameters -> readdress(node, actions, parameters.get("expect")));
