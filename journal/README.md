@@ -428,8 +428,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
 - [P22](bugs/P22-late-at-the-start-of-a-flood.md) A session that kept its window waited over 2 s at the start of a flood
-- [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
-- [X8](bugs/X8-a-finished-orders-web-id-can-change.md) On a nearly full venue, a restart can change a finished order's web ID
 - [X11](bugs/X11-a-client-without-a-timeline-is-told-of-a-loss.md) A client that names no timeline is told of a loss that it has not had
 - [X14](bugs/X14-wrong-reports-in-a-starved-move.md) A check reported wrong reports during a move on full processors
 - [X15](bugs/X15-violations-of-an-unknown-kind.md) One starved run had violations of an unknown kind
@@ -446,12 +444,13 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 
 ### Partly fixed
 
+- [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
+- [X8](bugs/X8-a-finished-orders-web-id-can-change.md) On a nearly full venue, a restart can change a finished order's web ID
 - [X41](bugs/X41-a-starved-roll-is-late.md) A roll is late under TLS, or on starved processors
 - [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
 - [C1, C3, K26, K27](bugs/C1-the-workloads-at-full-size-were-late.md) At full size, overloads and failovers gave waits of up to 13 s
 - [C2, P19](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
 - [C5](bugs/C5-two-witnesses-out-at-once.md) With two of three witnesses out at once, trading stops until one has caught up
-- [CM2](bugs/CM2-two-commands-logged-each-other-out.md) Two commands at once logged each other out
 - [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
 - [F12](bugs/F12-parallel-guesses.md) the limit of one wrong password a second did not hold over parallel connections
 - [K17](bugs/K17-strangers-displaced-honest-logins.md) Strangers could delay or displace honest logins
@@ -489,6 +488,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 
 ### Fixed
 
+- [CM2](bugs/CM2-two-commands-logged-each-other-out.md) Two commands at once logged each other out
 - [KL5](bugs/KL5-a-second-logon-forgets-a-clock-set-back.md) A second Logon forgets a clock that was set back
 - [KM2](bugs/KM2-a-dead-backup-blocks-the-finalisation.md) A dead backup blocks the finalisation
 - [KM3](bugs/KM3-a-corrected-id-is-refused.md) A corrected node ID is refused
@@ -939,3 +939,4 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [SG5](bugs/SG5-a-standbys-sequencers-seemed-to-win-and-to-lag.md) A standby's sequencers seemed to win elections, and to be ready far behind
 - [UG1](bugs/UG1-keys-were-signed-with-another-key.md) Keys were signed with another authority's key
 - [UG2](bugs/UG2-tools-trusted-a-retired-authority.md) Web servers and price feeds trusted a retired authority
+- [SG6](bugs/SG6-a-replica-without-a-relay-exited-with-1.md) A replica whose cluster file gave it no relay exited with 1
