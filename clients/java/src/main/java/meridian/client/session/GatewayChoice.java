@@ -125,7 +125,7 @@ final class GatewayChoice {
                 : Report.PROMPT;
         if (home.seemsOutOfReach() && best.report().compareTo(Report.GIVES_OUTCOMES) >= 0) {
             home.end("another gateway has answered first"); // No login has been sent, so the move adds none.
-        } else if (overdueNanos > 0 && best.report().compareTo(needed) >= 0) {
+        } else if (overdueNanos > 0 && (best.saysAwake() || best.report().compareTo(needed) >= 0)) {
             silentMoves.onMove(nowNanos);
             home.endForSilence(nowNanos);
         } else if (home.saysToLeaveFor(best)) {

@@ -157,6 +157,11 @@ final class GatewayConnection implements LinkHandler {
         return lastNotice == null ? 0 : MILLISECONDS.toNanos(lastNotice.number());
     }
 
+    /** For a scout. */
+    boolean saysAwake() {
+        return lastNotice != null && OrderEntry.saysAwake(lastNotice);
+    }
+
     boolean wasCrowdedOut() {
         return lastNotice != null && lastNotice.code() == Notice.Code.TRY_AGAIN;
     }

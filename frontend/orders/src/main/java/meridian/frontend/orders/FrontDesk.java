@@ -284,9 +284,11 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         if (justWoke() || cutOff || drain != null || site.drain() != null || isFull() || replicas.disksAreFull()) {
             return TAKES_NOBODY;
         }
-        return health.isPrompt()
-                ? new Notice(Code.AVAILABLE, health.offeredMillis(), "this front end is prompt")
-                : new Notice(Code.UNAVAILABLE, health.offeredMillis(), "this front end is waiting too");
+        if (health.isPrompt()) {
+            return new Notice(Code.AVAILABLE, health.offeredMillis(), "this front end is prompt");
+        }
+        String text = health.isAwake() ? OrderEntry.AWAKE : "this front end is waiting too";
+        return new Notice(Code.UNAVAILABLE, health.offeredMillis(), text);
     }
 
     /**

@@ -39,7 +39,7 @@ final class Health {
     private static final long NARROW_LINK_NANOS = MILLISECONDS.toNanos(25);
 
     /** A ping waits for this many of the desk's own cycles, which are long when it is busy. */
-    private static final int CYCLES_PER_PING = 4;
+    static final int CYCLES_PER_PING = 4;
 
     /** A lag or a distance that grows by no more than one part in so many of the time is taken to be the normal one. */
     private static final int DRIFT = 50;
@@ -150,6 +150,11 @@ final class Health {
         return works
                 && nowNanos - slowNanos > LASTING_NANOS
                 && !intake.admission().clientsHoldBack(nowNanos);
+    }
+
+    /** However slow its outcomes are, it has time for its heartbeats. So the venue's trouble does not explain another desk's silence. */
+    boolean isAwake() {
+        return works && ownWorkNanos() < STALLED_NANOS && nowNanos - wokeNanos > DOWN_NANOS;
     }
 
     /** What scouts are told: about how long outcomes have lately taken, or 0 if there have been none to rely on. */

@@ -31,6 +31,7 @@ final class Window {
     private static final double SECOND_NANOS = 1e9;
 
     private final Latency latency = new Latency();
+    private final LinkLength link = new LinkLength();
     private final Silence silence;
 
     private double perSecond = LEAST_IDLE_PER_SECOND;
@@ -59,6 +60,7 @@ final class Window {
     private long polledNanos;
     private long longCycleNanos;
     private long longPingNanos;
+    private long lastPingNanos;
 
     Window(long nowNanos) {
         tripStartNanos = sampleStartNanos = polledNanos = nowNanos;
@@ -79,7 +81,7 @@ final class Window {
     }
 
     private long idleTripNanos() {
-        return Math.max(latency.nanos(), silence.nanos());
+        return Math.max(link.nanos(), Math.max(latency.nanos(), silence.nanos()));
     }
 
     int answersIn(long nanos) {
@@ -110,7 +112,8 @@ final class Window {
     /** @param newest the venue's newest record whose output has come */
     void onReplicas(long newest, long pingNanos) {
         sequence = newest;
-        longPingNanos = Math.max(longPingNanos, Math.min(pingNanos, LONGEST_PING_NANOS));
+        lastPingNanos = Math.min(pingNanos, LONGEST_PING_NANOS);
+        longPingNanos = Math.max(longPingNanos, lastPingNanos);
     }
 
     void setSpansSites(boolean spans) {
@@ -180,6 +183,8 @@ final class Window {
         // the venue does.
         boolean unexplained = roundTripNanos > idleTripNanos() + QUEUE_NANOS + 2 * longCycleNanos + longPingNanos;
         longPingNanos /= 2;
+        boolean pingIsKnown = lastPingNanos < LONGEST_PING_NANOS;
+        link.onTrip(pingIsKnown ? Math.max(0, lastPingNanos - Health.CYCLES_PER_PING * longCycleNanos) : 0);
         double weight = Math.min(1, (double) sampleNanos / MEMORY_NANOS);
         if (!atCapacity && !stalled) {
             latency.onCalm(recordsPerSecond, weight);

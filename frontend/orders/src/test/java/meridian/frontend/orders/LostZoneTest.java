@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A third of the front ends are lost at once. */
 class LostZoneTest {
@@ -68,7 +67,6 @@ class LostZoneTest {
 
     /** The zone is lost when the requests that wait there are oldest. */
     @Test
-    @ExpectedToFail(value = "X37: a move begins with 800 ms already spent", withExceptions = AssertionError.class)
     void outcomesAreInTimeAtTwiceCapacity() {
         SteppedVenue venue = SteppedVenue.inZones("a", "a", "b", "b", "c", "c");
 
@@ -76,7 +74,6 @@ class LostZoneTest {
     }
 
     @Test
-    @ExpectedToFail(value = "LT1: desks take a slow link for a queue", withExceptions = AssertionError.class)
     void slowAnswersDoNotLeaveTheVenueIdle() {
         SteppedVenue venue = SteppedVenue.inZones("a", "a", "b", "b", "c", "c");
         Crowd crowd = loseAZoneInAnOverload(venue, 30, 200);
@@ -88,9 +85,6 @@ class LostZoneTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a move, an election and the queue of an overload add up",
-            withExceptions = AssertionError.class)
     void evenInAnOverloadWithSlowAnswers() {
         SteppedVenue venue = SteppedVenue.inZones("a", "a", "b", "b", "c", "c");
 

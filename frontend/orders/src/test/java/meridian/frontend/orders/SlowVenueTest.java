@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A venue that is slow all over, and what clients do then and afterwards. */
 class SlowVenueTest {
@@ -150,9 +149,6 @@ class SlowVenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "L1: a move takes four round trips to the replicas, where it once took two",
-            withExceptions = AssertionError.class)
     void andAsQuicklyIfItIsTheirLinksThatAreSlow() {
         assertThat(LibraryClient.longestWaitMillis(loseAFrontEndBesideSlowOnes(true, true)))
                 .isLessThan(1_500 + 2 * 380);

@@ -25,5 +25,12 @@ public final class OrderEntry {
     /** Whatever its window says, a session may have so many reduce-only orders without an outcome. See {@link Closes}. */
     public static final int CLOSES_IN_WINDOW = 16;
 
+    /** The text of {@code unavailable} from a gateway that is slow, but better than one whose client has run out of patience. */
+    public static final String AWAKE = "awake";
+
     private OrderEntry() {}
+
+    public static boolean saysAwake(Notice toScout) {
+        return toScout.text().equals(AWAKE);
+    }
 }
