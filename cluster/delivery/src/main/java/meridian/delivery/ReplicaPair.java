@@ -162,7 +162,11 @@ public final class ReplicaPair {
     }
 
     public void replay(Replay wanted, Replay.Reader reader) {
-        ask(Question.REPLAY, wanted.encode(), wanted.askerFor(reader));
+        replay(Question.REPLAY, wanted, reader);
+    }
+
+    public void replay(int topic, Replay wanted, Replay.Reader reader) {
+        ask(topic, wanted.encode(), wanted.askerFor(reader));
     }
 
     public boolean hasStarted() {

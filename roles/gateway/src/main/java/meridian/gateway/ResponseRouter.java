@@ -9,6 +9,7 @@ import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
 import meridian.delivery.orders.AccountResponses;
 import meridian.delivery.orders.MayMove;
+import meridian.delivery.orders.ReplayAfterLogin;
 import meridian.delivery.orders.Standing;
 import meridian.platform.Miniature;
 import meridian.platform.NodeRole;
@@ -57,6 +58,7 @@ final class ResponseRouter implements Role {
     private FrontEnds frontEnds;
 
     private FollowedAccounts followed;
+    private final AwaitedLogins awaited = new AwaitedLogins(this::holds, question -> frontEnds.replay(question));
 
     ResponseRouter(ReplicaContext replica) {
         this.replica = replica;
@@ -96,6 +98,7 @@ final class ResponseRouter implements Role {
                     isKnown ? desksBySession[sessionId] : 0,
                     isKnown ? startsBySession[sessionId] : 0);
             setHolder(sessionId, new Holder(DeskAddress.inToken(token), startOfNextLogin, loggedIn.epoch()));
+            awaited.onLoggedIn(sessionId);
             if (frontEnds != null) {
                 frontEnds.outlets().sendToAll(sessionId, number, message, offset, length);
             }
@@ -116,6 +119,7 @@ final class ResponseRouter implements Role {
     @Override
     public int poll(long nowNanos) {
         abandoned.poll(nowNanos);
+        awaited.poll();
         return frontEnds == null ? 0 : frontEnds.outlets().poll(nowNanos) + followed.poll(nowNanos);
     }
 
@@ -142,6 +146,8 @@ final class ResponseRouter implements Role {
                         Map.of(
                                 Standing.TOPIC,
                                 this::answer,
+                                ReplayAfterLogin.TOPIC,
+                                awaited::onQuestion,
                                 MayMove.TOPIC,
                                 this::answerWhetherItMayMove,
                                 AccountResponses.TOPIC,

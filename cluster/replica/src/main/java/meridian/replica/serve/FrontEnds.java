@@ -196,7 +196,7 @@ public final class FrontEnds {
         };
     }
 
-    private void replay(Question question) {
+    public void replay(Question question) {
         Replay wanted = Replay.decode(question.body());
         if (channel == null
                 || wanted.key() < 0

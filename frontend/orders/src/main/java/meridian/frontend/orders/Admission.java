@@ -126,12 +126,13 @@ final class Admission {
         window.poll(nowNanos);
         pace.poll(nowNanos, window, unanswered, overloaded);
         long oldestNanos = oldestNanos(nowNanos);
-        size = window.size(Window.QUEUE_NANOS);
+        // A desk whose requests are older puts up with a longer queue, to which the other desks then yield.
+        double haste = window.isStalled()
+                ? 0
+                : Math.max(0, Math.min(MOST_HASTE, (double) (oldestNanos - URGENT_NANOS) / HASTE_NANOS));
+        size = window.size((long) (Window.QUEUE_NANOS * (1 + haste)));
         sizeWithRisk = size + window.answersIn(RISK_ALLOWANCE_NANOS);
-        giveTurns(oldestNanos > URGENT_NANOS ? LARGER_PART : 1 - LARGER_PART);
-        if (oldestNanos > URGENT_NANOS && !window.isStalled()) {
-            hasten(nowNanos, Math.min(MOST_HASTE, (double) (oldestNanos - URGENT_NANOS) / HASTE_NANOS));
-        }
+        giveTurns(oldestNanos > URGENT_NANOS ? LARGER_PART : 1 - LARGER_PART, nowNanos);
         reviewBacklog(nowNanos);
     }
 
@@ -139,20 +140,11 @@ final class Admission {
         return byAge.isEmpty() ? 0 : nowNanos - byAge.element().owedSinceNanos();
     }
 
-    /**
-     * Urgent requests may make a longer queue, to which the other desks then yield. Younger ones may not, since a session that moves
-     * waits in that queue twice.
-     */
-    private void hasten(long nowNanos, double haste) {
-        int hastySize = window.size((long) (Window.QUEUE_NANOS * (1 + haste)));
-        while (window.inFlight() < hastySize && oldestNanos(nowNanos) > URGENT_NANOS) {
-            byAge.remove().takeTurnByAge();
-        }
-    }
-
     /** Overdue requests do not wait for the risk replicas, which therefore cannot stop trading however slow they are. */
-    private void giveTurns(double partByAge) {
-        while (hasRoom()) {
+    private void giveTurns(double partByAge, long nowNanos) {
+        // Haste ends with the last urgent request, since a session that moves waits in the longer queue twice.
+        int unhurriedSize = window.size(Window.QUEUE_NANOS);
+        while (window.inFlight() < (oldestNanos(nowNanos) > URGENT_NANOS ? size : unhurriedSize)) {
             boolean fairTurnIsOpen = !byShare.isEmpty() && !waitsForRisk();
             if (fairTurnIsOpen && (owedToFairTurns > 0 || byAge.isEmpty())) {
                 fairShare = Math.max(fairShare, byShare.element().shareOnJoining());

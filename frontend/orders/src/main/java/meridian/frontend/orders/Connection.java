@@ -179,7 +179,9 @@ final class Connection extends Client {
     }
 
     static boolean isNewsToScouts(Notice advice, Notice before) {
-        return advice.code() != before.code() || (advice.number() == 0) != (before.number() == 0) || OrderEntry.saysAwake(advice) != OrderEntry.saysAwake(before);
+        return advice.code() != before.code()
+                || (advice.number() == 0) != (before.number() == 0)
+                || OrderEntry.saysAwake(advice) != OrderEntry.saysAwake(before);
     }
 
     private void updateScout() {

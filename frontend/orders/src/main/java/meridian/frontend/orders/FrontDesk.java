@@ -104,7 +104,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     @Override
     public void onStart(long sequence) {
         sendEverybodyAway("this front end has missed some output; log in again");
-        sessions.logins().sequenced().endThoseMissed(replicas);
+        sessions.logins().sequenced().endThoseMissed();
     }
 
     @Override

@@ -103,6 +103,7 @@ final class Logins {
         this.justWoke = justWoke;
         this.full = full;
         sequenced = new SequencedLogins(
+                replicas,
                 intake,
                 node.incarnation(),
                 deskAddress,

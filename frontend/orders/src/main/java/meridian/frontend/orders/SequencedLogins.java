@@ -15,12 +15,13 @@ import org.agrona.collections.Int2ObjectHashMap;
  * exactly one is sequenced, and the token in the resulting {@code LoggedIn} says which.
  */
 final class SequencedLogins {
-    record Offered(LoginAttempt attempt, Standing standing, long token) {
+    record Offered(LoginAttempt attempt, Standing standing, long token, EarlyReplay missed) {
         int replacedEpoch() {
             return standing.verdict().epoch();
         }
     }
 
+    private final ReplicaPair replicas;
     private final Intake intake;
     private final int incarnation;
     private final int deskAddress;
@@ -34,7 +35,9 @@ final class SequencedLogins {
 
     private long count;
 
-    SequencedLogins(Intake intake, int incarnation, int deskAddress, Consumer<LoginAttempt> onLost) {
+    SequencedLogins(
+            ReplicaPair replicas, Intake intake, int incarnation, int deskAddress, Consumer<LoginAttempt> onLost) {
+        this.replicas = replicas;
         this.intake = intake;
         this.incarnation = incarnation;
         this.deskAddress = deskAddress;
@@ -51,7 +54,9 @@ final class SequencedLogins {
         }
         long token = DeskAddress.token(incarnation, deskAddress, ++count);
         intake.login(sessionId, attempt.firstResponse(), verdict, deskAddress, token);
-        offered.computeIfAbsent(sessionId, id -> new ArrayList<>(1)).add(new Offered(attempt, standing, token));
+        EarlyReplay missed = new EarlyReplay(attempt);
+        missed.askIfItPays(replicas, intake.admission().window().pingOnLinkNanos(), verdict.lastResponse());
+        offered.computeIfAbsent(sessionId, id -> new ArrayList<>(1)).add(new Offered(attempt, standing, token, missed));
         return true;
     }
 
@@ -80,7 +85,7 @@ final class SequencedLogins {
      * After a gap in the output, which has ended every connection. A login that was sequenced within the gap would stay for ever,
      * but ending it blindly could evict the same client's login at another desk, so a replica is asked whose it is.
      */
-    void endThoseMissed(ReplicaPair replicas) {
+    void endThoseMissed() {
         for (List<Offered> racing : offered.values()) {
             for (Offered login : racing) {
                 login.attempt().askStanding(replicas, () -> true, standing -> endIfMissed(login, standing.verdict()));

@@ -17,7 +17,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 /** The sessions that are logged in at this desk, and where their responses go. */
 final class Sessions implements MessageHandler {
     /** @param before as it was before the login */
-    private record Started(LoginAttempt attempt, Standing before, LiveSession session, long loggedInNumber) {}
+    private record Started(
+            LoginAttempt attempt, Standing before, LiveSession session, long loggedInNumber, EarlyReplay missed) {}
 
     private final ReplicaPair replicas;
     private final Intake intake;
@@ -111,7 +112,7 @@ final class Sessions implements MessageHandler {
                 session.expectResends(loggedIn.time(), attempt.receivedNanos());
             }
             cursor.onLive(number, message, offset, length);
-            started.add(new Started(attempt, login.standing(), session, number));
+            started.add(new Started(attempt, login.standing(), session, number, login.missed()));
         }
     }
 
@@ -156,6 +157,7 @@ final class Sessions implements MessageHandler {
         } else if (!attempt.connection().isClosed()) {
             login.session().flow().inherit(standing);
             login.session().cursor().open(login.loggedInNumber(), standing);
+            login.missed().passTo(login.session().cursor());
         }
     }
 

@@ -80,6 +80,12 @@ final class Window {
         return longCycleNanos;
     }
 
+    /** What the desk's own cycles do not explain of the last ping. It is 0 if the link seems dead. */
+    long pingOnLinkNanos() {
+        long ownNanos = Health.CYCLES_PER_PING * longCycleNanos;
+        return lastPingNanos < LONGEST_PING_NANOS ? Math.max(0, lastPingNanos - ownNanos) : 0;
+    }
+
     private long idleTripNanos() {
         return Math.max(link.nanos(), Math.max(latency.nanos(), silence.nanos()));
     }
@@ -183,8 +189,7 @@ final class Window {
         // the venue does.
         boolean unexplained = roundTripNanos > idleTripNanos() + QUEUE_NANOS + 2 * longCycleNanos + longPingNanos;
         longPingNanos /= 2;
-        boolean pingIsKnown = lastPingNanos < LONGEST_PING_NANOS;
-        link.onTrip(pingIsKnown ? Math.max(0, lastPingNanos - Health.CYCLES_PER_PING * longCycleNanos) : 0);
+        link.onTrip(pingOnLinkNanos());
         double weight = Math.min(1, (double) sampleNanos / MEMORY_NANOS);
         if (!atCapacity && !stalled) {
             latency.onCalm(recordsPerSecond, weight);
