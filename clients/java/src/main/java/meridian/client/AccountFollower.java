@@ -36,7 +36,7 @@ public final class AccountFollower extends SoupReplicaConnection {
     private long numberInSession;
     private long nextNumber;
     private long timeline;
-private long throughVenueNanos;
+    private long throughVenueNanos;
 
     public AccountFollower(
             ClientNetwork network,
@@ -50,9 +50,12 @@ private long throughVenueNanos;
     }
 
     /** The venue time of the record that its listener was last told of. */
-public long throughVenueNanos() { return throughVenueNanos; }
+    public long throughVenueNanos() {
+        return throughVenueNanos;
+    }
 
-@Override protected LoginRequest loginRequest(String username, String password) {
+    @Override
+    protected LoginRequest loginRequest(String username, String password) {
         return new LoginRequest(username, password, LoginRequest.FOLLOWING, nextNumber);
     }
 
@@ -91,7 +94,7 @@ public long throughVenueNanos() { return throughVenueNanos; }
             List<Sent> finished = unfinished;
             unfinished = new ArrayList<>();
             nextNumber = through.number() + 1;
-throughVenueNanos = through.time();
+            throughVenueNanos = through.time();
             listener.onResponses(finished, through.sequence());
         }
     }

@@ -55,7 +55,7 @@ final class BookReader {
     /** From one price to the next that is worse. An amended book may have orders off its tick. */
     private static long tick(Core core, BookRange range) {
         InstrumentView book = core.instrument(range.instrumentId());
-        long tickSize = book.amendments() == 0 ? book.listing().tickSize() : 1;
+        long tickSize = book != null && book.amendments() == 0 ? book.listing().tickSize() : 1;
         return range.side() == Side.Buy ? -tickSize : tickSize;
     }
 

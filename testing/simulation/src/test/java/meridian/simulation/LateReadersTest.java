@@ -1,6 +1,5 @@
 package meridian.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,6 +43,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whichever hop is late, a reader has all that was sequenced 2 s ago, or has been told that it may not. */
 class LateReadersTest {
@@ -157,17 +157,21 @@ class LateReadersTest {
     }
 
     @Test
-@ExpectedToFail(value = "X39: a front end that reaches nothing takes the venue for stopped", withExceptions = AssertionError.class)
-void andIfNoFrontEndReachesAnything() {
-PlainEngine engine = new PlainEngine();
+    @ExpectedToFail(
+            value = "X39: a front end that reaches nothing takes the venue for stopped",
+            withExceptions = AssertionError.class)
+    void andIfNoFrontEndReachesAnything() {
+        PlainEngine engine = new PlainEngine();
 
-hosts(node -> !node.is(NodeRole.FEEDS)).forEach(host -> hosts(node -> node.is(NodeRole.FEEDS)).forEach(host::cutWayTo));
-runFor(4_000);
+        hosts(node -> !node.is(NodeRole.FEEDS))
+                .forEach(host -> hosts(node -> node.is(NodeRole.FEEDS)).forEach(host::cutWayTo));
+        runFor(4_000);
 
-assertThat(engine.told.believesItIsCurrent).isFalse();
-}
+        assertThat(engine.told.believesItIsCurrent).isFalse();
+    }
 
-@Test void butItStaysWhileTheVenueItselfDoes() {
+    @Test
+    void butItStaysWhileTheVenueItselfDoes() {
         PlainEngine engine = new PlainEngine();
         checks.clear();
 

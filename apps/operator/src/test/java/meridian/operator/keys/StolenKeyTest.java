@@ -201,6 +201,12 @@ class StolenKeyTest extends Burglary {
                         replica.serviceAddress(NodeRole.MARKETDATA),
                         BookRange.TOPIC,
                         new BookRange(1, side, number, 0, true).encode());
+                for (int book : new int[] {1, 1_000}) { // The second is not listed.
+                    ask(
+                            replica.serviceAddress(NodeRole.MARKETDATA),
+                            BookRange.TOPIC,
+                            new BookRange(book, side, 1, number, true).encode());
+                }
             }
             for (int limit : new int[] {Integer.MIN_VALUE, 0, Integer.MAX_VALUE}) {
                 UnsafeBuffer replay = new UnsafeBuffer(new byte[16]);

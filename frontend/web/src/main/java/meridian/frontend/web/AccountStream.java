@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.client.AccountFollower;
@@ -25,8 +24,6 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     static final String FILLS = "execution";
     static final String POSITIONS = "position";
     static final String WALLET = "wallet";
-
-    
 
     private static final int ENTRIES_PER_MESSAGE = 100;
 

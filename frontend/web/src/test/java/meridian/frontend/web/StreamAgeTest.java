@@ -1,10 +1,11 @@
 package meridian.frontend.web;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StreamAgeTest {
     private static final long VENUE_NANOS = DAYS.toNanos(20_000);
@@ -17,7 +18,9 @@ class StreamAgeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "RR1: an account's stream is ended only when it is 4 s behind", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "RR1: an account's stream is ended only when it is 4 s behind",
+            withExceptions = AssertionError.class)
     void withinTwoSeconds() {
         assertThat(lagMillisWhenEnded()).isLessThanOrEqualTo(2_000);
     }

@@ -1,6 +1,5 @@
 package meridian.harness.feeds;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static meridian.harness.feeds.Listings.MID;
 import static meridian.harness.feeds.Listings.PASSWORD;
@@ -25,6 +24,7 @@ import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A zone or a site takes several front ends with it, and a reader may try those one after another. */
 class SilentFrontEndsTest {
@@ -68,26 +68,36 @@ class SilentFrontEndsTest {
     }
 
     /** Each client stands for the engine's turn at one address. */
-@Test
-@ExpectedToFail(value = "X42: an engine spends its two seconds where nobody hears it", withExceptions = AssertionError.class)
-void soIsAnEngineThatWaitsAsLongAtEachAddress() throws IOException {
-List<InetSocketAddress> real = venue.start(NodeRole.DROPCOPY, DropCopy::new);
-List<Long> fills = new ArrayList<>();
-venue.frontEndAt(real.get(0)).frozen = true;
-venue.trade(10, 11, 1, MID, 1);
-long tradedNanos = venue.nanoTime();
+    @Test
+    @ExpectedToFail(
+            value = "X42: an engine spends its two seconds where nobody hears it",
+            withExceptions = AssertionError.class)
+    void soIsAnEngineThatWaitsAsLongAtEachAddress() throws IOException {
+        List<InetSocketAddress> real = venue.start(NodeRole.DROPCOPY, DropCopy::new);
+        List<Long> fills = new ArrayList<>();
+        venue.frontEndAt(real.get(0)).frozen = true;
+        venue.trade(10, 11, 1, MID, 1);
+        long tradedNanos = venue.nanoTime();
 
-for (InetSocketAddress address : List.of(real.get(0), frozen(), real.get(1))) {
-var turn = new DropCopyClient(venue, venue, List.of(address), FIRM, PASSWORD, 1, (number, fill, offset, length) -> fills.add(venue.nanoTime()));
-venue.clients.add(turn);
-venue.run(1_250);
-turn.close();
-}
+        for (InetSocketAddress address : List.of(real.get(0), frozen(), real.get(1))) {
+            var turn = new DropCopyClient(
+                    venue,
+                    venue,
+                    List.of(address),
+                    FIRM,
+                    PASSWORD,
+                    1,
+                    (number, fill, offset, length) -> fills.add(venue.nanoTime()));
+            venue.clients.add(turn);
+            venue.run(1_250);
+            turn.close();
+        }
 
-assertThat(NANOSECONDS.toMillis(fills.get(0) - tradedNanos)).isLessThan(2_000);
-}
+        assertThat(NANOSECONDS.toMillis(fills.get(0) - tradedNanos)).isLessThan(2_000);
+    }
 
-@Test void aNewReaderPassesOverTwoMachinesThatCannotBeReached() throws IOException {
+    @Test
+    void aNewReaderPassesOverTwoMachinesThatCannotBeReached() throws IOException {
         InetSocketAddress real =
                 venue.start(NodeRole.MARKETDATA, MarketData::new).get(0);
         var client = new MarketDataClient(
