@@ -31,7 +31,3 @@ Every FIX message takes its number from the firm's stream, so no warning can ove
 That leaves the end of the session as the one way to tell a stock engine. It costs the firm its late reports until a front end has caught up. So a firm may choose to measure instead, with TestRequests, whose answers are sequenced. The library does.
 
 A session must not end wrongly, so this uses a lag that errs on the short side, and only while the front end hears a leader. The long estimate is seconds too long just after an outage.
-
-## Measured
-
-MEASURED

@@ -57,8 +57,14 @@ class BeyondMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "X25: only the snapshotters keep older responses", withExceptions = Violation.class)
     void andEvenWhileBothSnapshottersAreDown() {
+        resumeWithout(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "X25: only the snapshotters keep older responses", withExceptions = Violation.class)
+    void howeverFarBack() {
+        tradeBeyondMemory();
         resumeWithout(2);
     }
 

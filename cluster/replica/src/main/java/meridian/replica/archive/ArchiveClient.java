@@ -68,6 +68,16 @@ public final class ArchiveClient implements AutoCloseable {
         waiting.add(new Read(channel, key, question, reader, oldestInMemory));
     }
 
+    /** Whether there are archives, and none answers. */
+    public boolean allAreAway() {
+        for (Snapshotter snapshotter : snapshotters) {
+            if (snapshotter.answering) {
+                return false;
+            }
+        }
+        return snapshotters.length > 0;
+    }
+
     /** Call it in every duty cycle. Returns the work done. */
     public int poll(long nowNanos) {
         for (int i = 0; i < snapshotters.length && !closed; i++) {

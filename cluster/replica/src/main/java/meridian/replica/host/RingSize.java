@@ -23,6 +23,11 @@ final class RingSize {
         return (int) Math.max(LEAST_OVERFLOW_BYTES, Math.min(MOST_OVERFLOW_BYTES, RINGFULS_OF_OVERFLOW * ringBytes));
     }
 
+    /** While no archive answers. */
+    static int reserveBytes(int ringBytes) {
+        return (int) Math.max(256 * Miniature.MEGABYTE, overflowBytes(ringBytes));
+    }
+
     static int bytes(ClusterConfig cluster, long heapBytes) {
         long megabytes = cluster.get(Setting.RECENT_OUTPUT_MB);
         if (!cluster.settings().containsKey(Setting.RECENT_OUTPUT_MB)) {

@@ -16,6 +16,7 @@ import meridian.replica.Role;
 import meridian.replica.RoleFactory;
 import meridian.replica.archive.ArchiveClient;
 import meridian.replica.output.RecentOutput;
+import meridian.replica.output.ReserveOutput;
 import meridian.stream.ingress.Ingress;
 
 /** A role while it is open, and the replica as that role sees it. */
@@ -32,6 +33,7 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     private final RoleLine line;
     private final Standing standing;
     private final RecentOutput recent;
+    private final ReserveOutput reserve;
     private final Network network;
     private final Looks<Core> looks = new Looks<>();
     private ArchiveClient archive;
@@ -53,6 +55,8 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
         this.line = line;
         this.recent = recent;
         standing = line.standing();
+        reserve = new ReserveOutput(
+                line.ring(), recent, RingSize.reserveBytes(line.ring().capacity()), nowNanos);
         network = new GuardedNetwork(host.network(), standing::fail);
         certified = afterSequence;
         outputAtNanos = nowNanos - BUSY_NANOS;
@@ -84,6 +88,10 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
         current = standing.current() && nowNanos - caughtUpAtNanos < LONGEST_BACKLOG_NANOS;
         followVenueTime();
         work += archive == null ? 0 : archive.poll(nowNanos);
+        // A trader cannot trade until it has resumed, while a reader loses only time.
+        if (line.ring().channels().contains(Channel.RESPONSE)) {
+            reserve.poll(nowNanos, certified, !archive.allAreAway());
+        }
         work += role.poll(nowNanos);
         if (work > 0 || recent.releasedBytes() != releasedBytes || (news && !isLoneNews(nowNanos))) {
             activeAtNanos = nowNanos;
@@ -171,7 +179,10 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
     }
 
     /** The archive may be ahead of this replica, so it is asked only for what memory lacks. */
-    private void readRest(Channel channel, int key, long from, int limit, long heldFrom, Reader reader) {
+    private void readRest(Channel channel, int key, long from, int limit, long recentFrom, Reader reader) {
+        long heldFrom = recentFrom == RecentOutput.ANSWERED
+                ? recentFrom
+                : Math.min(recentFrom, reserve.read(channel, key, from, limit, reader));
         if (heldFrom == RecentOutput.ANSWERED) {
             reader.onEnd();
         } else {
@@ -259,5 +270,6 @@ final class Serving implements ReplicaContext, History, AutoCloseable {
         if (archive != null) {
             archive.close();
         }
+        reserve.close();
     }
 }

@@ -258,6 +258,11 @@ public final class OutputRing implements OutputHandler {
         return found;
     }
 
+    /** Only for a ring that one thread both writes and reads. */
+    void free() {
+        memory.free();
+    }
+
     void prepareMemory() {
         memory.prepareAfter(published - capacity);
     }
@@ -266,7 +271,7 @@ public final class OutputRing implements OutputHandler {
         return ring;
     }
 
-    int capacity() {
+    public int capacity() {
         return capacity;
     }
 
