@@ -121,6 +121,21 @@ class LateReadersTest {
     }
 
     @Test
+    void aLoginIsNoProofOfBeingUpToDate() {
+        SimulatedNetwork network = process.newNetwork();
+        MarketDataClient client = new MarketDataClient(
+                network, process, first(NodeRole.FEEDS), Listings.OPERATOR, Messages.PASSWORD, new Told());
+        process.run(network, client);
+        delay(Hop.TO_READERS, 200);
+        for (int step = 0; step < 100 && !client.connected(); step++) {
+            runFor(STEP_MILLIS);
+        }
+
+        assertThat(client.connected()).isTrue();
+        assertThat(process.nanoTime() - client.upToDateAsOfNanos()).isGreaterThan(SECONDS.toNanos(2));
+    }
+
+    @Test
     void alsoWhileOnlyItsOwnFeedIsBehind() {
         runFor(20_000);
         delayLittleByLittle(Hop.TO_FRONT_ENDS, 200);

@@ -11,6 +11,7 @@ final class LagWatch {
 
     private long asOfNanos;
     private boolean hasEverLoggedIn;
+    private long firstLoginNanos;
 
     /** A front end of an earlier release gives no proofs. */
     private boolean isJudging;
@@ -25,7 +26,7 @@ final class LagWatch {
     }
 
     void onLoggedIn(long nowNanos) {
-        asOfNanos = hasEverLoggedIn ? asOfNanos : nowNanos;
+        firstLoginNanos = hasEverLoggedIn ? firstLoginNanos : nowNanos;
         hasEverLoggedIn = true;
         isJudging = false;
     }
@@ -45,6 +46,6 @@ final class LagWatch {
     }
 
     boolean isBehind(long nowNanos) {
-        return isJudging && nowNanos - asOfNanos >= MAX_LAG_NANOS;
+        return isJudging && Math.min(nowNanos - asOfNanos, nowNanos - firstLoginNanos) >= MAX_LAG_NANOS;
     }
 }

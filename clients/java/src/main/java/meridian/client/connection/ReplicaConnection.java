@@ -116,7 +116,12 @@ public abstract class ReplicaConnection implements Duty {
 
     /** For a client that follows a stream: all has come that was sequenced by this moment of its clock's {@code nanoTime}. */
     public final long upToDateAsOfNanos() {
-        return loggedIn && !lag.isJudging() && unavailable == null ? heardAtNanos : lag.asOfNanos();
+        return lag.asOfNanos();
+    }
+
+    /** Whether this connection has said anything of that. A front end for market data of release 0.4.0 never does. */
+    public final boolean isToldItsLag() {
+        return loggedIn && lag.isJudging();
     }
 
     /** The replica that is being used or tried. */

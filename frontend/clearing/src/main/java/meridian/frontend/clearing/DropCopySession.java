@@ -18,6 +18,7 @@ final class DropCopySession extends SequencedSession {
     private static final long LATE_FOR_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private boolean measuresItsLag;
+    private boolean isMeasuring;
     private long sentThroughVenueNanos;
     private boolean isLate;
     private long lateSinceNanos;
@@ -48,13 +49,22 @@ final class DropCopySession extends SequencedSession {
 
     @Override
     public void beforeMessage(FixMessage message) {
-        measuresItsLag |= message.type() == Fix.TEST_REQUEST
+        isMeasuring = message.type() == Fix.TEST_REQUEST
                 && message.has(Tag.TEST_REQ_ID)
                 && message.text(Tag.TEST_REQ_ID).startsWith(Fix.AS_OF);
+        measuresItsLag |= isMeasuring;
+    }
+
+    @Override
+    public void afterMessage() {
+        isMeasuring = false;
     }
 
     @Override
     public void send(SessionMessage message) {
+        if (isMeasuring && reports.waitingMessages() >= MAX_WAITING_MESSAGES / 2) {
+            return; // The answer to a later one will say more.
+        }
         if (reports.waitingMessages() < MAX_WAITING_MESSAGES) {
             reports.enqueue(message);
         } else {

@@ -21,6 +21,9 @@ final class LiveBooks implements Runnable, MarketDataListener {
 
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** No book has this ID, so a front end refuses a subscription to it at once, behind the data. Release 0.4.0 gives no other proof. */
+    private static final int PROBE = 0;
+
     private final WebSettings.Login login;
     private final Markets markets;
     private final Map<Integer, LiveBook> books = new ConcurrentHashMap<>();
@@ -30,6 +33,10 @@ final class LiveBooks implements Runnable, MarketDataListener {
 
     private volatile long servedNanos = System.nanoTime() - OUTAGE_NANOS;
     private volatile long timeline;
+    private boolean isProbing;
+    private long probeNanos;
+    private long probedNanos = servedNanos;
+    private long connectedNanos;
     private String failure;
     private long nextReviewNanos = System.nanoTime();
 
@@ -47,7 +54,8 @@ final class LiveBooks implements Runnable, MarketDataListener {
                 timeline = feed.connectedTimeline();
                 review(feed);
                 feed.doWork(System.nanoTime());
-                servedNanos = feed.upToDateAsOfNanos();
+                long provenNanos = feed.upToDateAsOfNanos();
+                servedNanos = feed.isToldItsLag() || provenNanos - probedNanos > 0 ? provenNanos : probedNanos;
                 network.poll(feed.idleNanos());
             }
         }
@@ -91,11 +99,19 @@ final class LiveBooks implements Runnable, MarketDataListener {
 
     @Override
     public void onRefused(int instrumentId, RefusalReason reason, long oldestNumber) {
-        books.remove(instrumentId);
+        if (instrumentId != PROBE) {
+            books.remove(instrumentId);
+            return;
+        }
+        isProbing = false;
+        if (!isUnavailable && probeNanos - connectedNanos > 0) {
+            probedNanos = probeNanos;
+        }
     }
 
     @Override
     public void onConnected(InetSocketAddress frontEnd) {
+        connectedNanos = System.nanoTime();
         isUnavailable = false;
     }
 
@@ -124,6 +140,14 @@ final class LiveBooks implements Runnable, MarketDataListener {
                 books.put(market.id(), new LiveBook());
                 feed.subscribe(market.id(), BookView.Orders, MarketDataClient.FROM_SNAPSHOT);
             }
+        }
+        if (!isProbing
+                && feed.connected()
+                && !feed.isToldItsLag()
+                && System.nanoTime() - connectedNanos > REVIEW_NANOS) {
+            isProbing = true;
+            probeNanos = System.nanoTime();
+            feed.subscribe(PROBE, BookView.Orders, MarketDataClient.FROM_SNAPSHOT);
         }
     }
 }

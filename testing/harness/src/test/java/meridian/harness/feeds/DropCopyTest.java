@@ -208,6 +208,18 @@ class DropCopyTest extends DropCopyScene {
     }
 
     @Test
+    void aFirmThatMeasuresItsLagMayAskAnyNumberOfTimes() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        for (int count = 0; count < 40; count++) {
+            firm.send(Fix.TEST_REQUEST, body -> body.text(Tag.TEST_REQ_ID, Fix.AS_OF));
+        }
+        venue.run(900);
+
+        assertThat(firm.heard).isNotEmpty().allMatch(message -> message.endsWith(" 0 AS_OF"));
+    }
+
+    @Test
     void aResendRepeatsReportsAndGapFillsSessionMessages() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");
