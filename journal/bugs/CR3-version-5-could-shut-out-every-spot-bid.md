@@ -14,7 +14,7 @@ Version 5 counts 160 bytes for the balance that each open bid may bring. The fir
 
 ## Fix
 
-The activation is refused unless the state, as version 5 counts it, leaves every account room for orders. The command says to enlarge the heap, and trading goes on meanwhile.
+`cluster-version` [itself](UG4-a-refused-activation-halted-the-old-release.md) refuses the activation unless the state, as version 5 counts it, leaves every account room for orders. The command says to enlarge the heap, and trading goes on meanwhile.
 Exempting the older bids would have left open the hole that the count is there to close.
 
 ## Test

@@ -14,7 +14,7 @@ The fix of [VW3](VW3-one-stop-loss-still-cancelled-another.md) chose the orders 
 
 ## Fix
 
-From cluster version 5, a stop displaces released stops only after all other reduce-only orders. The core already marked them for FIX, so there is no new state. Trimming for a new order still goes by price alone.
+From cluster version 5, a stop displaces released stops only after all other reduce-only orders. The core already marked them for FIX, so there is no new state.
 
 ## Test
 
@@ -22,4 +22,4 @@ From cluster version 5, a stop displaces released stops only after all other red
 
 ## Cost
 
-Version 4 keeps no such mark, so a stop that was already resting when version 5 was activated counts as an ordinary order. The mark does not say which kind of trigger an order had, so a released take-profit counts as a stop.
+Version 4 keeps no such mark, so a stop that was already resting when version 5 was activated counts as an ordinary order. [RE1](RE1-a-take-profit-got-a-stop-loss-cancelled.md) has what this fix left.

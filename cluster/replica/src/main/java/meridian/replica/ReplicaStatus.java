@@ -42,6 +42,7 @@ final class ReplicaStatus {
     private volatile long lastSwitch;
     private volatile int rules;
     private volatile int rulesInUse;
+    private volatile boolean tooFull;
     private volatile List<Integer> guardedAccounts = List.of();
     private volatile int[] witnesses = {};
     private volatile boolean uncertified;
@@ -85,6 +86,8 @@ final class ReplicaStatus {
                 () -> riskIsCurrent ? 1 : 0);
         admin.gauge("rules", "The rule version last activated", () -> rules);
         admin.gauge("rules_in_use", "The newest rule version that a book or a new listing has", () -> rulesInUse);
+        admin.gauge(
+                "too_full_for_version_5", "1 while that version would leave no room for orders", () -> tooFull ? 1 : 0);
         admin.gauge("rules_max", "The newest rule version in this binary", Core::newestRules);
         admin.gauge("last_switch", "The number of the last rule switch", () -> lastSwitch);
         admin.counter("requests_applied", "Requests applied since the core was loaded", () -> requests);
@@ -152,6 +155,7 @@ final class ReplicaStatus {
         lastSwitch = core.lastSwitch();
         rules = core.rules();
         rulesInUse = core.rulesInUse();
+        tooFull = core.tooFullForVersionFive();
         guardedAccounts = core.guardedAccounts();
     }
 

@@ -16,6 +16,7 @@ import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SelfTradeRule;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -109,6 +110,18 @@ class FrozenBookTest {
         mallory.isRefused(RejectReason.InstrumentNotOpen);
         tickUntilOpen();
         assertThat(mallory.size()).isEqualTo(1);
+    }
+
+    @Test
+    void aLapsedOrderDoesNotKeepItsOwnerOutOfTheAuction() {
+        mallory.buys(5).at(104);
+        exchange.jump(PERPETUAL, 94);
+
+        mallory.sells(2)
+                .with(order -> order.selfTradeRule(SelfTradeRule.CancelIncoming))
+                .at(94);
+
+        mallory.hears("accepted #2: Sell 2 at 94", "cancelled #1: 5 MarkMoved");
     }
 
     @Test

@@ -266,13 +266,25 @@ class MemoryTest {
         long neededBytes = older.core.footprintBytes() * 16 / 14 * 5 / 2;
         int justEnoughMegabytes = (int) (neededBytes >> 20) + 1;
 
-        activateVersionFive(older.send, justEnoughMegabytes);
-        older.expectOperator("rejected: VenueFull 0");
+        older.send.alive(Sender.NODE, 2, justEnoughMegabytes);
+        assertThat(older.core.control().isTooFullForVersionFive()).isTrue();
+        older.send.alive(Sender.NODE, 2, justEnoughMegabytes + 1);
+        assertThat(older.core.control().isTooFullForVersionFive()).isFalse();
 
         activateVersionFive(older.send, justEnoughMegabytes + 1);
         older.expectOperator("done");
         bidder.buys(1).at(99);
         bidder.hears("accepted #2001: Buy 1 at 99");
+    }
+
+    /** It is a record of version 4, which release 0.4.0 accepts. */
+    @Test
+    void butTheCoreItselfRefusesNoActivationForMemory() {
+        Exchange older = Exchange.foundedOn(4);
+
+        activateVersionFive(older.send, 1);
+
+        older.expectOperator("done");
     }
 
     private static void activateVersionFive(Sender send, int heapMegabytes) {

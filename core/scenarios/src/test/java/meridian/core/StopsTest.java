@@ -367,6 +367,31 @@ class StopsTest {
     }
 
     @Test
+    void soDoesATakeProfitThatHasBeenReleased() throws IOException {
+        alice.sells(5).reduceOnly().stop(99).at(102);
+        alice.sells(5).reduceOnly().stop(98).at(98);
+        send.index(PERPETUAL, 99);
+        alice.sells(1).reduceOnly().takeProfit(100).at(101);
+        send.index(PERPETUAL, 100);
+        exchange.goOnBesideACopy();
+
+        send.index(PERPETUAL, 98);
+
+        exchange.expectAsks(PERPETUAL, level(5, 98), level(5, 102));
+    }
+
+    @Test
+    void aNewOrderAlsoTrimsAStopLossLast() {
+        alice.sells(9).reduceOnly().stop(99).at(102);
+        send.index(PERPETUAL, 99);
+        alice.sells(1).reduceOnly().at(101);
+
+        alice.sells(1).at(105);
+
+        exchange.expectAsks(PERPETUAL, level(9, 102), level(1, 105));
+    }
+
+    @Test
     void aStopThatIsRefusedLeavesItsPartner() {
         long profit = alice.sells(10).reduceOnly().at(110);
         alice.sells(10).reduceOnly().stop(98).pairedWith(profit).at(50);

@@ -20,7 +20,7 @@ public final class VersionSwitch {
         this.version = state.version;
     }
 
-    /** Throws before anything has changed if it is accepted, and this binary lacks the version. */
+    /** Throws before anything has changed if it is accepted, and this binary lacks the version. The release before decides this record too, so it can gain no check. */
     public RejectReason onSetVersion(SetVersionDecoder request) {
         int wanted = request.clusterVersion();
         if (wanted < version.finalised() || wanted > version.finalised() + 1) {
@@ -31,9 +31,6 @@ public final class VersionSwitch {
         }
         if (wanted < version.active() && !canHoldTheState(wanted)) {
             return RejectReason.VersionInUse;
-        }
-        if (wanted == 5 && version.active() < 5 && !state.footprint.fitsVersionFive()) {
-            return RejectReason.VenueFull;
         }
         if (wanted != version.active()) {
             version.activate(wanted, state.venue.sequence());

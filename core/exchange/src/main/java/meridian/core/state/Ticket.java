@@ -4,6 +4,7 @@ import static meridian.core.store.Invariant.invariant;
 
 import meridian.core.store.Table;
 import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TriggerKind;
 
 /**
  * An order in hand, with all that stands behind it: its session, its account, and its <i>holding</i>, which is the
@@ -109,8 +110,9 @@ public final class Ticket {
     /** Makes an incoming order of a waiting one. */
     public void endWait() {
         addHolding();
+        TriggerKind kind = state.stops.kind(order);
         state.stops.endWait(order);
-        state.releasedStops.add(order);
+        state.releasedStops.add(order, kind);
         state.openOrders.addIfReducing(this);
     }
 

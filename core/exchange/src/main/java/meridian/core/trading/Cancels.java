@@ -49,7 +49,7 @@ public final class Cancels {
         this.output = output;
         this.selected = new Ticket(state);
         this.selection = new Selection(state);
-        this.furthest = new FurthestReduceOnly(state, order -> false);
+        this.furthest = new FurthestReduceOnly(state);
     }
 
     /** The ticket holds only the sender's session and account so far. */

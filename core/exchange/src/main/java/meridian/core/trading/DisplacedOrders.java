@@ -41,7 +41,7 @@ final class DisplacedOrders {
         this.risk = risk;
         this.cancels = cancels;
         this.selection = new Selection(state);
-        this.furthest = new FurthestReduceOnly(state, order -> order.has(state.releasedStops));
+        this.furthest = new FurthestReduceOnly(state);
         this.other = new Ticket(state);
     }
 

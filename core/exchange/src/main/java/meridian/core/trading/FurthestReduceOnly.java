@@ -7,14 +7,15 @@ import meridian.core.state.Account;
 import meridian.core.state.BookSide;
 import meridian.core.state.OpenOrders;
 import meridian.core.state.Order;
+import meridian.core.state.ReleasedStops;
 import meridian.core.state.Selection;
 import meridian.core.state.State;
 
-/** Finds the reduce-only order that an account can best do without, which is the one that would fill last. */
+/** Finds the reduce-only order that an account can best do without, which is the one that would fill last. Stop-losses count as nearer than all others. */
 final class FurthestReduceOnly {
     private final OpenOrders openOrders;
     private final Selection selection;
-    private final Predicate<Order> goesLast;
+    private final ReleasedStops released;
     private final Predicate<Order> compare = this::compare;
 
     private BookSide side;
@@ -26,9 +27,8 @@ final class FurthestReduceOnly {
     private long lastSignedPrice;
     private long lastOrderId;
 
-    /** @param goesLast the orders that count as nearer than all others, whatever their prices */
-    FurthestReduceOnly(State state, Predicate<Order> goesLast) {
-        this.goesLast = goesLast;
+    FurthestReduceOnly(State state) {
+        this.released = state.releasedStops;
         this.openOrders = state.openOrders;
         this.selection = new Selection(state);
     }
@@ -56,7 +56,7 @@ final class FurthestReduceOnly {
 
     private boolean compare(Order order) {
         long price = side.signed(order.price());
-        boolean isSpared = goesLast.test(order);
+        boolean isSpared = released.isStopLoss(order);
         if ((isSpared == lastSpared ? isFurther(lastSignedPrice, lastOrderId, price, order.id()) : isSpared)
                 && (isSpared == spared ? isFurther(price, order.id(), signedPrice, orderId) : spared)) {
             spared = isSpared;

@@ -18,6 +18,7 @@ final class SelfCrosses {
     private final Cancels cancels;
     private final Selection selection;
     private final Predicate<Order> isCrossed = this::isCrossed;
+    private final Order resting;
     private Ticket incoming;
     private int others;
 
@@ -25,6 +26,7 @@ final class SelfCrosses {
         this.state = state;
         this.cancels = cancels;
         this.selection = new Selection(state);
+        this.resting = new Order(state.orders);
     }
 
     /** For an order that crosses the book. Returns why it must be cancelled, or null. */
@@ -41,14 +43,18 @@ final class SelfCrosses {
         }
         select(MOST_OTHERS + itself, selection.of(isCrossed));
         SelfTradeRule rule = ticket.order.selfTradeRule();
-        int crossed = selection.close();
-        for (int left = crossed; left > 0; left--) {
+        boolean crossed = false;
+        for (int left = selection.close(); left > 0; left--) {
             int row = selection.takeOldest();
+            if (cancels.ifVoid(ticket.side().opposite(), resting.moveTo(row))) {
+                continue;
+            }
+            crossed = true;
             if (rule != SelfTradeRule.CancelIncoming) {
                 cancels.cancel(row, CancelReason.SelfTrade);
             }
         }
-        return crossed > 0 && rule != SelfTradeRule.CancelResting ? CancelReason.SelfTrade : null;
+        return crossed && rule != SelfTradeRule.CancelResting ? CancelReason.SelfTrade : null;
     }
 
     /** What the last search is charged as. */

@@ -61,6 +61,11 @@ public final class ControlView {
                 .toList();
     }
 
+    /** Whether activating that version, which counts more memory for the same state, would keep traders from placing orders. */
+    public boolean isTooFullForVersionFive() {
+        return version.active() == 4 && !state.footprint.fitsVersionFive();
+    }
+
     /** Whether there has been a Genesis. */
     public boolean started() {
         return venue.checked().started();

@@ -97,14 +97,15 @@ final class Account {
         return instrument.perpetual ? perpetuals.in(instrument) : instrument.noPosition;
     }
 
-    /** By ascending order ID. */
-    List<Order> reduceOnlyFurthestFirst(Instrument instrument, Side side) {
+    List<Order> reduceOnlyFurthestFirst(Instrument instrument, Side side, long versionChangedAt) {
         return reduceOnlyOrders(instrument, side).stream()
-                .sorted(Comparator.<Order>comparingLong(order -> order.buys() ? order.price : -order.price)
+                .sorted(Comparator.comparing((Order order) -> order.isStopLoss && order.releasedAt > versionChangedAt)
+                        .thenComparingLong(order -> order.buys() ? order.price : -order.price)
                         .thenComparing(Order.BY_ID.reversed()))
                 .toList();
     }
 
+    /** By ascending order ID. */
     List<Order> reduceOnlyOrders(Instrument instrument, Side side) {
         return sessions.stream()
                 .flatMap(session -> session.ordersByRef.values().stream())

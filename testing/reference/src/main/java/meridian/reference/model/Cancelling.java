@@ -120,7 +120,7 @@ final class Cancelling {
         Side side = order.side;
         if (position.reducing(side) > 0 && position.open(side) > position.opposite(side)) {
             for (Order other : venue.version >= 5
-                    ? order.account.reduceOnlyFurthestFirst(order.instrument, side)
+                    ? order.account.reduceOnlyFurthestFirst(order.instrument, side, venue.versionChangedAt)
                     : order.account.reduceOnlyOrders(order.instrument, side)) {
                 if (other != order && (venue.version < 5 || position.open(side) > position.opposite(side))) {
                     cancel(other, reason);

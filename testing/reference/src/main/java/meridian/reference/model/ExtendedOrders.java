@@ -69,6 +69,7 @@ final class ExtendedOrders {
         if (request.triggerKind() != TriggerKind.None) {
             order.stage = Order.Stage.WAITING;
             order.queue = order.instrument.waiting.queueFor(order.side, request.triggerKind(), request.triggerSource());
+            order.isStopLoss = request.triggerKind() == TriggerKind.Stop;
             order.trigger = request.triggerPrice();
         }
         if (order.waits() || request.pairedWith() != 0 || request.expiresAt() != 0) {

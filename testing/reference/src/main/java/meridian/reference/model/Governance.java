@@ -148,9 +148,6 @@ final class Governance {
         } else if (wanted < venue.version) {
             rollback.finish(wanted);
         }
-        if (wanted == 5 && venue.version < 5) {
-            venue.memory.checkForVersionFive();
-        }
         moveTo(wanted);
         venue.rollingBack = false;
     }

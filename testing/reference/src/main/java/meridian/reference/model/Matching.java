@@ -78,10 +78,16 @@ final class Matching {
                 .sorted(Order.BY_ID)
                 .toList();
         venue.countIf(!crossed.isEmpty(), Case.OWN_ORDER_CROSSED_IN_AUCTION);
-        if (order.selfTradeRule != SelfTradeRule.CancelIncoming) {
-            cancelling.cancelEach(crossed, CancelReason.SelfTrade);
+        boolean allAreVoid = crossed.stream().allMatch(other -> other.voidReason(venue) != null);
+        for (Order other : crossed) {
+            if (other.voidReason(venue) != null) {
+                venue.count(Case.VOID_OWN_ORDER_CROSSED_IN_AUCTION);
+                cancelling.cancel(other, other.voidReason(venue));
+            } else if (order.selfTradeRule != SelfTradeRule.CancelIncoming) {
+                cancelling.cancel(other, CancelReason.SelfTrade);
+            }
         }
-        if (crossed.isEmpty() || order.selfTradeRule == SelfTradeRule.CancelResting) {
+        if (allAreVoid || order.selfTradeRule == SelfTradeRule.CancelResting) {
             rest(order);
         } else {
             cancelling.cancel(order, CancelReason.SelfTrade);

@@ -82,14 +82,6 @@ final class Memory {
         counts.fromVersionFive = version >= 5;
     }
 
-    void checkForVersionFive() {
-        Counts then = after(next -> {
-            next.fromVersionFive = true;
-            next.mostHoldings = Math.max(next.mostHoldings, holdings + gainingOrders);
-        });
-        Rejection.require(then.footprint() <= room() * 14 / 16, RejectReason.VenueFull);
-    }
-
     void onHeaps(IntStream announced) {
         announced.filter(megabytes -> megabytes > 0).min().ifPresent(least -> heap = Math.min(least, LARGEST_HEAP));
     }

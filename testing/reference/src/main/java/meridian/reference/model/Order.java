@@ -43,6 +43,7 @@ final class Order {
     WaitingOrders.TriggerQueue queue;
 
     long trigger;
+    boolean isStopLoss;
     Order partner;
     String tag;
     /** 0 for never. */

@@ -1,7 +1,5 @@
 package meridian.reference.model;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,9 +36,7 @@ final class Way {
     }
 
     void clearOfReduceOnlyBeyond(long most, long versionChangedAt) {
-        List<Order> others = new ArrayList<>(order.account.reduceOnlyFurthestFirst(order.instrument, order.side));
-        others.sort(Comparator.comparing(other -> other.releasedAt > versionChangedAt));
-        for (Order other : others) {
+        for (Order other : order.account.reduceOnlyFurthestFirst(order.instrument, order.side, versionChangedAt)) {
             if (order.position.reducing(order.side) + order.open > most) {
                 displace(other);
             }

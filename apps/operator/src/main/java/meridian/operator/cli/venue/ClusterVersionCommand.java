@@ -115,14 +115,14 @@ public final class ClusterVersionCommand extends OperatorCommand {
         if (!lacking.isEmpty()) {
             throw lacks(version, String.join(", ", lacking));
         }
+        if (version == 5 && furthestReplica(nodes).number("too_full_for_version_5") == 1) {
+            throw new OperatorException(
+                    "cluster version " + version + " counts more memory for sessions and spot bids, and would leave"
+                            + " no room for orders. Give the replicas a larger heap first: see docs/runbooks/venue-near-capacity.md");
+        }
         try {
             return setVersion(version);
         } catch (RejectedException e) {
-            if (e.rejection().reason() == RejectReason.VenueFull) {
-                throw new OperatorException(
-                        "cluster version " + version + " counts more memory for sessions and spot bids, and would leave"
-                                + " no room for orders. Give the replicas a larger heap first: see docs/runbooks/venue-near-capacity.md");
-            }
             if (e.rejection().reason() != RejectReason.NodeLacksVersion) {
                 throw e;
             }
