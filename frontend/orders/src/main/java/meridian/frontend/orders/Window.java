@@ -31,6 +31,7 @@ final class Window {
     private static final double SECOND_NANOS = 1e9;
 
     private final Latency latency = new Latency();
+    private final LinkLength link = new LinkLength();
     private final Silence silence;
 
     private double perSecond = LEAST_IDLE_PER_SECOND;
@@ -59,6 +60,7 @@ final class Window {
     private long polledNanos;
     private long longCycleNanos;
     private long longPingNanos;
+    private long lastPingNanos;
 
     Window(long nowNanos) {
         tripStartNanos = sampleStartNanos = polledNanos = nowNanos;
@@ -78,8 +80,14 @@ final class Window {
         return longCycleNanos;
     }
 
+    /** What the desk's own cycles do not explain of the last ping. It is 0 if the link seems dead. */
+    long pingOnLinkNanos() {
+        long ownNanos = Health.CYCLES_PER_PING * longCycleNanos;
+        return lastPingNanos < LONGEST_PING_NANOS ? Math.max(0, lastPingNanos - ownNanos) : 0;
+    }
+
     private long idleTripNanos() {
-        return Math.max(latency.nanos(), silence.nanos());
+        return Math.max(link.nanos(), Math.max(latency.nanos(), silence.nanos()));
     }
 
     int answersIn(long nanos) {
@@ -110,7 +118,8 @@ final class Window {
     /** @param newest the venue's newest record whose output has come */
     void onReplicas(long newest, long pingNanos) {
         sequence = newest;
-        longPingNanos = Math.max(longPingNanos, Math.min(pingNanos, LONGEST_PING_NANOS));
+        lastPingNanos = Math.min(pingNanos, LONGEST_PING_NANOS);
+        longPingNanos = Math.max(longPingNanos, lastPingNanos);
     }
 
     void setSpansSites(boolean spans) {
@@ -180,6 +189,7 @@ final class Window {
         // the venue does.
         boolean unexplained = roundTripNanos > idleTripNanos() + QUEUE_NANOS + 2 * longCycleNanos + longPingNanos;
         longPingNanos /= 2;
+        link.onTrip(pingOnLinkNanos());
         double weight = Math.min(1, (double) sampleNanos / MEMORY_NANOS);
         if (!atCapacity && !stalled) {
             latency.onCalm(recordsPerSecond, weight);
