@@ -23,3 +23,8 @@ From cluster version 5 they are only set aside for the checks (`DisplacedOrders`
 ## Cost
 
 Each displaced order is visited three times instead of once.
+
+## A later lead
+
+An outside test saw a `ReduceOnly` cancel just before a stop that was then refused. Under version 5 a release cancels nothing before its checks. But a stop that passes trims after its own `OrderTriggered`, and the next stop of that record may be refused.
+`StopsTest.aCancelJustBeforeARefusalIsForTheStopBeforeIt` gives those very responses. The record of the outside test was not at hand, so this is the likely cause, and no other was found.

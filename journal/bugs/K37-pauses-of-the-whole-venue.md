@@ -20,4 +20,9 @@ The Java library takes a session back to a front end that has been repaired, unl
 
 ## Still open
 
-A disk mounted with `discard` can pause the venue for 300 ms. That does not break the 2 s by itself.
+None of these breaks the 2 s by itself.
+
+- A disk mounted with `discard` can pause the venue for 300 ms.
+- The first withdrawal after a gap examines every account that the gap could have bankrupted, which takes about 0.1 s for each 100,000. `WorkPerRequestTest.notEvenTheFirstAfterAGapDoes` is expected to fail.
+  Its answer depends on the sum of their deficits, so bounding the work means refusing it until ticks have found that sum. Every price voids the sum again, so that would stop all withdrawals for the whole of a crash ([journal 323](../323-single-records-among-a-million-accounts.md)). It was not built.
+- Releasing 100,000 stops, or uncrossing as many orders, has raised the p99 at peak to 200 to 250 ms. No one record is at fault, since [the longest takes under 4 ms](../410-follow-up-work.md). The venue lacks the spare time, and a slower pace would make stop-losses later instead. No other pace has been measured.

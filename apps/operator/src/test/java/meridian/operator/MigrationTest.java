@@ -35,6 +35,7 @@ class MigrationTest {
         try (OldCluster old = new OldCluster(directory)) {
             old.run(
                     "up --base-port 0 --set SEGMENT_MB=1,SNAPSHOT_EVERY_MESSAGES=10000,RETAIN_MESSAGES=20000,ARCHIVE_STREAM=1");
+            old.run("deposit 10 1 BTC --reference 46395");
             old.startClients(80_000);
             Path archive = directory.resolve("relay-1/stream-archive");
             Await.until(
@@ -83,6 +84,7 @@ class MigrationTest {
             assertThat(Shell.succeed(directory, "order buy 0.01 BTC-USD")).containsIgnoringCase("filled");
             assertThat(Shell.succeed(directory, "order buy 0.01 BTC-PERP")).containsIgnoringCase("filled");
             assertThatNoRollbackEndsAProtectionUnseen(directory);
+            assertThatAnOldNumberIsNotTakenForADate(directory);
             Shell.succeed(directory, "hashes");
             assertNobodyWasFenced(directory);
             Shell.succeed(directory, "down --erase");
@@ -98,6 +100,12 @@ class MigrationTest {
 
         Shell.succeed(directory, "protect --off");
         assertThat(Shell.succeed(directory, "cluster-version --roll-back")).contains("version 3 is active");
+    }
+
+    private static void assertThatAnOldNumberIsNotTakenForADate(Path directory) {
+        List.of("--activate 4", "--finalise 4", "--activate 5")
+                .forEach(step -> Shell.succeed(directory, "cluster-version " + step));
+        Shell.succeed(directory, "deposit 11 50 USD --reference 2027-01-08");
     }
 
     /** As docs/history.md says. */

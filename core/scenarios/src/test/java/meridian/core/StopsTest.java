@@ -313,6 +313,21 @@ class StopsTest {
     }
 
     @Test
+    void aCancelJustBeforeARefusalIsForTheStopBeforeIt() {
+        alice.sells(10).reduceOnly().at(110);
+        alice.sells(1).stop(99).at(105);
+        alice.sells(10).reduceOnly().stop(98).at(50);
+
+        send.index(PERPETUAL, 98);
+
+        alice.hears(
+                "triggered #3: 1 at 105, refusal 0",
+                "cancelled #2: 10 ReduceOnly",
+                "triggered #4: 10 at 50, refusal " + RejectReason.OutsidePriceBand.value(),
+                "cancelled #4: 10 TriggerRefused");
+    }
+
+    @Test
     @ExpectedToFail(value = "X35: colluders trade as strangers do", withExceptions = AssertionError.class)
     void aWashTradeSetsOffNoStop() {
         alice.sells(10).reduceOnly().stop(98).byLastTrade().atMarket();

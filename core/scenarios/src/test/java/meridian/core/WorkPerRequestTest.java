@@ -12,6 +12,7 @@ import meridian.core.fixture.Sender;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A burst of cheap requests must not make the core visit the same records again and again. The work is counted, not timed. */
 class WorkPerRequestTest {
@@ -49,6 +50,19 @@ class WorkPerRequestTest {
 
         assertThat(venue.rejection()).isNull();
         assertThat(visits).isLessThan(10 * 5_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K37: the cover must be exact, so it needs every bankrupt account",
+            withExceptions = AssertionError.class)
+    void notEvenTheFirstAfterAGapDoes() {
+        for (int account = 2; account <= 20_000; account++) {
+            venue.trade(venue.open(account, 1_100), maker, 1, 100, PRICE);
+        }
+        send.index(1, PRICE / 2);
+
+        assertThat(visitsIn(() -> send.withdraw(1, DOLLARS, 1))).isLessThan(10_000);
     }
 
     @Test

@@ -1,53 +1,75 @@
 package meridian.core.admin;
 
-import java.time.LocalDate;
-import java.time.Month;
-import java.time.YearMonth;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import meridian.protocol.ReferenceText;
 
-/** A spreadsheet keeps a date as a count of days, and saves that or the date in any other order, by its locale. */
+/** A spreadsheet keeps a date as a count of days, and saves that or the date in any other order, by its locale. The core may not use the JDK's calendar. */
 final class SpreadsheetDays {
-    private static final LocalDate DAY_ZERO = LocalDate.of(1899, 12, 30);
+    private static final int FIRST_OF_1970 = 25_569;
+    private static final long NANOS_PER_DAY = 86_400_000_000_000L;
     private static final Pattern SEPARATOR = Pattern.compile("[-/., ]+");
     private static final Pattern SMALL = Pattern.compile("[0-9]{1,2}");
     private static final Pattern YEAR = Pattern.compile("[0-9]{2}|[0-9]{4}");
     private static final List<String> READINGS = List.of("ymd", "dmy", "mdy", "ym", "my", "dm", "md");
+    private static final List<String> MONTHS = List.of(
+            "January",
+            "February",
+            "March",
+            "April",
+            "May",
+            "June",
+            "July",
+            "August",
+            "September",
+            "October",
+            "November",
+            "December");
 
     private SpreadsheetDays() {}
 
     /** The counts that the text can stand for, ascending. */
     static List<String> of(String text, long nowNanos) {
-        String[] parts = SEPARATOR.split(text.toUpperCase(Locale.ROOT), -1);
-        int presentYear =
-                LocalDate.ofEpochDay(TimeUnit.NANOSECONDS.toDays(nowNanos)).getYear();
+        String[] parts = SEPARATOR.split(text, -1);
         return READINGS.stream()
                 .filter(reading -> reading.length() == parts.length)
-                .map(reading -> read(parts, reading, presentYear))
-                .filter(Objects::nonNull)
+                .map(reading -> read(parts, reading, nowNanos))
+                .filter(days -> days != 0)
                 .sorted()
                 .distinct()
-                .map(date -> Long.toString(ChronoUnit.DAYS.between(DAY_ZERO, date)))
+                .map(String::valueOf)
                 .filter(days -> !days.equals(ReferenceText.skeleton(text)))
                 .toList();
     }
 
-    /** Null if that is no date. */
-    private static LocalDate read(String[] parts, String reading, int presentYear) {
-        int year = reading.contains("y") ? year(parts[reading.indexOf('y')]) : presentYear;
+    /** Is 0 if that is no date. */
+    private static int read(String[] parts, String reading, long nowNanos) {
+        int year = reading.contains("y") ? year(parts[reading.indexOf('y')]) : yearAt(nowNanos);
         int month = month(parts[reading.indexOf('m')]);
         int day = reading.contains("d") ? small(parts[reading.indexOf('d')]) : 1;
-        return year > 1900
-                        && month >= 1
-                        && month <= 12
-                        && YearMonth.of(year, month).isValidDay(day)
-                ? LocalDate.of(year, month, day)
-                : null;
+        int days = firstOf(year, month) + day - 1;
+        return year > 1900 && month >= 1 && month <= 12 && day >= 1 && days < firstOf(year, month + 1) ? days : 0;
+    }
+
+    /** Month 13 is the next January. */
+    private static int firstOf(int year, int month) {
+        return FIRST_OF_1970 + sinceYearZero(year, month) - sinceYearZero(1970, 1);
+    }
+
+    /** Years are taken to begin in March, so that a leap day comes last. Five months from then have 153 days. */
+    private static int sinceYearZero(int year, int month) {
+        int years = month < 3 ? year - 1 : year;
+        int months = month < 3 ? month + 9 : month - 3;
+        return 365 * years + years / 4 - years / 100 + years / 400 + (153 * months + 2) / 5;
+    }
+
+    private static int yearAt(long nowNanos) {
+        long today = FIRST_OF_1970 + nowNanos / NANOS_PER_DAY;
+        return IntStream.iterate(1970, year -> year + 1)
+                .filter(year -> today < firstOf(year + 1, 1))
+                .findFirst()
+                .orElseThrow();
     }
 
     private static int year(String part) {
@@ -59,9 +81,9 @@ final class SpreadsheetDays {
     }
 
     private static int month(String part) {
-        for (Month month : Month.values()) {
-            if (part.equals(month.name()) || (part.length() == 3 && month.name().startsWith(part))) {
-                return month.getValue();
+        for (String name : MONTHS) {
+            if (part.equalsIgnoreCase(name) || part.equalsIgnoreCase(name.substring(0, 3))) {
+                return MONTHS.indexOf(name) + 1;
             }
         }
         return small(part);

@@ -131,7 +131,7 @@ public final class Treasury {
         List<String> days = state.version.active() >= 5 ? SpreadsheetDays.of(text, state.venue.nowNanos()) : List.of();
         similarReference = findSimilar(transfer, written);
         for (int index = 0; index < days.size() && similarReference == 0; index++) {
-            similarReference = findSimilar(transfer, days.get(index));
+            similarReference = findOfDay(transfer, days.get(index));
         }
         if (similarReference != 0) {
             return RejectReason.SimilarReference;
@@ -154,6 +154,12 @@ public final class Treasury {
         }
         days.forEach(day -> state.similarTransfers.remember(transfer, day, reference));
         return null;
+    }
+
+    /** A migrated venue's counter may have passed through the number of every day, so unknown contents do not count here. */
+    private long findOfDay(Transfer transfer, String day) {
+        long found = findSimilar(transfer, day);
+        return found != 0 && state.transfers.find(found).transfer().equals(transfer) ? found : 0;
     }
 
     /** A number looks like its digits. One with unknown contents may have been this very transfer. */
