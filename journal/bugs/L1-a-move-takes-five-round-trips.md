@@ -1,6 +1,6 @@
 # L1: Two tests of slow front ends had been weakened, and one still cannot have its old limit
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a model's review of what the project's own documents admit, at c2afe8e.
 
@@ -16,14 +16,16 @@ The first is that of [O2](O2-front-ends-guessed-whose-the-trouble-was.md). Besid
 
 That of O2. With two of three front ends behind, clients now go to the third, where the first design kept them. The core now makes the second check, which [saves one round trip](../531-getting-past-a-lost-zone.md#the-logins-then-queued).
 
+On a long link, the replay is now asked for [together with the login](../786-a-quicker-move.md), which leaves three.
+
 ## Test
 
-The cases are back, and every order is answered. The one with slow links waits 2,264 ms and is allowed 3,020. A review found that its old limit was 2,260 ms, so that limit is now a test of its own, which is expected to fail.
+The cases are back, and every order is answered. `SlowVenueTest.andAsQuicklyIfItIsTheirLinksThatAreSlow` failed before, with 2,264 ms. Its old limit was 2,260 ms, and it now keeps to 2 s.
 
 ## Cost
 
-That of O2.
+That of O2. On a link of over 50 ms, a login costs a second replay of up to 1,024 responses. A replica of an older release leaves that question unanswered, and the move takes as long as before.
 
-## Still open
+## Limit
 
-A move to another front end takes four round trips to its replicas, so it breaks the 2 s if those are more than about 320 ms away: `SlowVenueTest.andAsQuicklyIfItIsTheirLinksThatAreSlow`.
+Three round trips and a client's patience still pass 2 s if the replicas are over 430 ms away. A session that has logged in shortly before, or whose move cancels many orders, needs a fourth.

@@ -1,6 +1,6 @@
 # L7: The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a model's review of what the project's own documents admit, at c2afe8e.
 
@@ -15,19 +15,13 @@ than [protocol.md](../../docs/protocol.md#4-sending-too-much) says.
 
 ## Fix
 
-`Waits` now follows each front end apart. An order may be shed only if it has waited 100 ms at a front end at which some request has just waited half a second. Time spent at another front end counts for nothing.
-
-The first rule is not back, because the venue is not meant to keep it. The simulation still does not hold quiet sessions, or the 5 s after a stall, to their whole second: its clients cannot see who a desk counts as
-quiet, or when it stalled. `PatienceTest` holds the desk to both, and `OverloadTest.anOutageOfUnderASecondShedsNothing` holds a whole front end to the second. Journal 188 still says "a second", as it was when written.
+The simulation now sees when a front end reads each request (`RequestReads`). An order may be shed only a second after one front end has read it, or if that front end read another order on the same connection half a second or more after it.
+That holds for quiet sessions and after a stall too. Time spent at another front end counts for nothing.
 
 ## Test
 
-`SimulationTest`, and the new planted bug `SHED_TOO_SOON`.
+`SimulationTest`, and the planted bugs `SHED_TOO_SOON` and `SHED_AFTER_HALF_A_SECOND`.
 
 ## Cost
 
 None.
-
-## Still open
-
-The simulation does not check that quiet sessions, or anybody just after a stall, wait a whole second before they are shed. `PatienceTest` does, for one desk. No bug of the venue is known to hide behind that, so there is no test to fail.

@@ -1,6 +1,6 @@
 # LT1: Slow links to the replicas leave an overloaded venue half idle
 
-Status: open.
+Status: fixed.
 
 Found by: tracing [X37](X37-a-lost-zone-in-an-overload.md) in simulated time. It has not been shown on real processes.
 
@@ -14,13 +14,13 @@ A desk takes a delay that its pings share for a queue on its link ([342](../342-
 
 ## Fix
 
-There is none. Counting a ping of up to 250 ms as latency raised the accepted orders from 48,407 to 75,576, but also the worst wait from 2,250 to 2,349 ms ([775](../775-what-the-venue-owes.md)).
-It would also take a full link for a long one, which once gave waits of up to 9 s on real processes.
+A ping that stays within a tenth for three round trips now counts as the link's length (`LinkLength`). If the link is full instead, the wider window lengthens the ping, and the desk takes that back.
+Counting every ping, as [775](../775-what-the-venue-owes.md) tried, has no such way back. We first also asked for the rate to change while the ping did not, but a desk that is stuck at its least window has a constant rate.
 
 ## Test
 
-`LostZoneTest.slowAnswersDoNotLeaveTheVenueIdle` is expected to fail.
+`LostZoneTest.slowAnswersDoNotLeaveTheVenueIdle` failed before. With the slow links alone, the accepted orders rose from 31,634 to 57,402.
 
 ## Cost
 
-None.
+A full link's queue is longer at times. At twice such a link's capacity the worst wait was unchanged, and the quiet half had 1,343 orders refused instead of 913.

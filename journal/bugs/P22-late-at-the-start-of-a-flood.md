@@ -1,6 +1,6 @@
 # P22: A session that kept its window waited over 2 s at the start of a flood
 
-Status: open.
+Status: fixed.
 
 Found by: the outsider.
 
@@ -17,19 +17,13 @@ It happened again in run 197, to 21 requests. [Journal 202](../202-the-promises-
 
 ## Fix
 
-None was made for this run. Just afterwards, the review of [O7](O7-waits-had-no-bound.md) had desks say `overloaded` from the first shed order on again, which they still do if the sequencers are what holds them up. The same schedule then held, with a worst wait of 1.1 s.
-That is one run, and the plain `overload` had held twice on orders before the change, so it does not show that the cause is gone.
+In a flood, a desk measures what the venue has just answered (`Pace`). If it owes 800 ms at that pace, it shortens its clients' windows at once. [Journal 785](../785-a-window-that-follows-the-debt.md) has the options.
 
 ## Test
 
-`ColdFloodTest.sessionsThatKeepTheirWindowsAreAnsweredInTime` is expected to fail. It gives the venue a quarter of its speed at first, which is a guess at what cold code does. [Journal 775](../775-what-the-venue-owes.md) has what was tried against it.
-
-`BoundedWaitTest.whenALongElectionComesASecondIntoAnOverload` has the likely cause, and passes. So does `evenIfTheDesksAreShortOfProcessorTime`, since [slow desks warn sooner](../534-slow-desks-warn-sooner.md).
+`ColdFloodTest.sessionsThatKeepTheirWindowsAreAnsweredInTime` failed before with 2,672 ms, and `outcomesAreInTimeAtEightTimesAWarmVenuesCapacity` with 2,503 ms.
+The first gives the venue a quarter of its speed at first, which is a guess at what cold code does. The real lateness was seen in two runs of about two hundred, so no real run can show that it is gone.
 
 ## Cost
 
-None.
-
-## Still open
-
-At the very start of a flood, a session that kept its window once waited 2.03 s. The likely cause has been mended since, but that is not proved, and `ColdFloodTest` shows another. On later code the outsider's `overload`, whose clients keep no window, had orders wait 2.3 s in [run 134](../200-the-promises-checked-after-the-fixes.md#every-run) (the queries of that run are [P24](P24-queries-starved-in-an-overload.md)), and 3.0 s in [run 160](../201-margin-feeds-and-foreign-disks.md#every-run), and whether the fixes of O7 or C2 had a part in that is not known.
+The notice `overloaded` has a number, and can come four times a second. A client that ignores the number works as before, and can still be late in such a flood. That is [O7](O7-waits-had-no-bound.md).

@@ -1,6 +1,6 @@
 # X37: Losing a zone in an overload makes orders late
 
-Status: open.
+Status: partly fixed.
 
 Found by: the work that [journal 680](../680-the-target-on-the-release.md) describes.
 
@@ -14,8 +14,16 @@ Delays add up. In simulated time at twice capacity, a request has waited 0.8 s w
 
 ## Fix
 
-There is none yet. [Journal 775](../775-what-the-venue-owes.md) has the attempts. Some mend the plain scene at a cost to quiet sessions, and none mends it with slow links or a long election.
+A session moves sooner, waits in a shorter queue at its new desk, and saves a round trip on a long link. [Journal 786](../786-a-quicker-move.md) has what each part gains.
 
 ## Test
 
-`LostZoneTest.outcomesAreInTimeAtTwiceCapacity` and `evenInAnOverloadWithSlowAnswers` are expected to fail.
+`LostZoneTest.outcomesAreInTimeAtTwiceCapacity` and `evenInAnOverloadWithSlowAnswers` failed before, with about 2,250 ms. They now have 1,714 and 1,865 ms.
+
+## Cost
+
+A front end that pauses for over 700 ms now loses its clients in an overload, as it always has on a calm venue.
+
+## Still open
+
+If the election takes 900 ms, and comes 1.5 s into a flood of twice capacity, a request waits 2.2 s. `LostZoneTest.evenIfTheElectionIsLong` is expected to fail. The run on many machines has not been repeated.

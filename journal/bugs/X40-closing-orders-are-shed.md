@@ -23,11 +23,14 @@ A desk never sheds a close. It costs a record either way.
 Beyond its 16 closes, the library now always sends the first on each instrument (`Closes`), so a trader can leave every position.
 A desk counts in the same way, so that it does not punish a session for closing many positions.
 
+A busy session's room is now a quarter of the most other requests that it has had unanswered since it last had no close, if that is over 16. Its closes wait behind those, so it needs more.
+
 The room is not unlimited, because a fall in which everybody only closes would then have no window at all. [Journal 775](../775-what-the-venue-owes.md#room-for-closes) has the figures.
 
 ## Test
 
 `SheddingTest.noCloseIsShed`, `aTraderWithAFullWindowCanCloseEachOfManyPositions` and `andIsNotTakenToIgnoreAWarningForThat` failed before.
+So did `ClosingInAnOverloadTest.theBusiestSessionLosesNoSliceOfItsPosition`, with 275 slices of 500.
 The first replaces a test which asked that the seventeenth close be shed. The run on 38 machines has not been repeated.
 
 ## Cost
@@ -36,6 +39,6 @@ A late close now takes the core as long as any order, where a shed one took an e
 
 ## Still open
 
-A busy session that closes one position in many slices still has some refused: `ClosingInAnOverloadTest.theBusiestSessionLosesNoSliceOfItsPosition` is expected to fail. The third cause remains too, when a long election meets an overload.
+A session that sends mostly closes, faster than its share of the venue, still has some refused: `ClosingInAnOverloadTest.norDoesOneThatSendsAThousandASecond` is expected to fail. The third cause remains too, when a long election meets an overload.
 
 The outcomes of 2.7 s are not explained. Without a fault, none of our simulated scenes at up to twice the capacity was late for clients that keep their windows.

@@ -166,7 +166,6 @@ final class Client implements SessionListener {
     public void onReady(InetSocketAddress gateway) {
         frontEnd = gateway;
         responseAtLogin = lastResponse;
-        waits.onLogin(sessionId, gateway);
         trace.note("session " + sessionId, "login", "at port " + gateway.getPort());
     }
 

@@ -41,10 +41,16 @@ final class Clients implements Duty {
     private boolean trading = true;
     private long nextOrderNanos;
 
-    Clients(Scheduler scheduler, Oracle oracle, Trace trace, SimulatedProcess process, ClusterConfig cluster) {
+    Clients(
+            Scheduler scheduler,
+            Oracle oracle,
+            Trace trace,
+            SimulatedProcess process,
+            ClusterConfig cluster,
+            RequestReads reads) {
         this.scheduler = scheduler;
         this.process = process;
-        waits = new Waits(oracle, trace, process);
+        waits = new Waits(oracle, trace, process, reads);
         SimulatedNetwork network = process.newNetwork();
         List<InetSocketAddress> gateways = cluster.serviceAddresses(NodeRole.ORDERS);
         subscribers = cluster.nodes(NodeRole.FEEDS).isEmpty()

@@ -94,6 +94,12 @@ class PlantedBugsTest {
                 "(nowNanos - readNanos >= SHED_NANOS || ignoresWarning) && unanswered > size",
                 "nowNanos - readNanos >= SHED_NANOS / 10",
                 "reason=Overloaded"),
+        SHED_AFTER_HALF_A_SECOND(
+                "frontend/orders",
+                "frontend/orders/Admission",
+                "nowNanos - readNanos >= SHED_NANOS ||",
+                "nowNanos - readNanos >= OVERDUE_NANOS ||",
+                "reason=Overloaded"),
         REQUEST_PASSES_ITS_BACKLOG(
                 "frontend/orders",
                 "frontend/orders/RequestFlow",

@@ -59,7 +59,9 @@ final class Venue implements AutoCloseable {
         cluster = change.apply(drawCluster(seed, layout));
         log = new SimulatedLog(seed, scheduler, trace, cluster.nodes(NodeRole.SEQUENCER), oracle::onCommit);
         machines = cluster.nodes().stream().map(node -> new Machine(this, node)).toList();
-        clients = new Clients(scheduler, oracle, trace, newProcess("the clients", newHost(0)), cluster);
+        RequestReads reads = new RequestReads(scheduler, cluster.serviceAddresses(NodeRole.ORDERS));
+        fabric.setReadWatcher(reads);
+        clients = new Clients(scheduler, oracle, trace, newProcess("the clients", newHost(0)), cluster, reads);
     }
 
     /** A megabyte is a kilobyte here. */

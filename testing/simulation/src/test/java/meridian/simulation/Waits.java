@@ -2,8 +2,6 @@ package meridian.simulation;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.net.InetSocketAddress;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -15,7 +13,6 @@ import meridian.simulator.Trace;
 /** How long all clients' requests wait for their outcomes, which must be neither too long nor, for a shed order, too short. */
 final class Waits {
     private static final long LONGEST_MILLIS = 2_000;
-    private static final long SHED_AFTER_MILLIS = 500;
 
     private record Request(int sessionId, long clientOrderId) {}
 
@@ -25,11 +22,11 @@ final class Waits {
     private final Trace trace;
     private final Clock clock;
     private final Map<Request, Made> unanswered = new LinkedHashMap<>();
-    private final Map<InetSocketAddress, FrontEnd> frontEnds = new LinkedHashMap<>();
-    private final Map<Integer, FrontEnd> homes = new HashMap<>();
+    private final RequestReads reads;
     private boolean prompt;
 
-    Waits(Oracle oracle, Trace trace, Clock clock) {
+    Waits(Oracle oracle, Trace trace, Clock clock, RequestReads reads) {
+        this.reads = reads;
         this.oracle = oracle;
         this.trace = trace;
         this.clock = clock;
@@ -40,21 +37,9 @@ final class Waits {
         prompt = true;
     }
 
-    /** What has no outcome yet is sent there too, and may still be waiting where it was before. */
-    void onLogin(int sessionId, InetSocketAddress address) {
-        FrontEnd frontEnd = frontEnds.computeIfAbsent(address, absent -> new FrontEnd());
-        homes.put(sessionId, frontEnd);
-        unanswered.forEach((request, made) -> {
-            if (request.sessionId() == sessionId) {
-                frontEnd.waiting.putIfAbsent(request, clock.nanoTime());
-            }
-        });
-    }
-
     void onRequest(int sessionId, long clientOrderId) {
         Request request = new Request(sessionId, clientOrderId);
         unanswered.put(request, new Made(clock.nanoTime(), prompt && sessionId != Listings.OPERATOR));
-        homes.get(sessionId).waiting.put(request, clock.nanoTime());
     }
 
     void onResponse(int sessionId, Response response) {
@@ -63,26 +48,16 @@ final class Waits {
         if (made == null) {
             return;
         }
-        boolean mayBeShed = false;
-        for (FrontEnd frontEnd : frontEnds.values()) {
-            Long sentNanos = frontEnd.waiting.remove(request);
-            mayBeShed |= sentNanos != null && millisSince(sentNanos) >= SHED_AFTER_MILLIS;
-        }
         long waitMillis = millisSince(made.nanos());
         Supplier<String> story = () -> "session " + sessionId + " waited " + waitMillis + " ms for " + response;
         oracle.demand(waitMillis <= LONGEST_MILLIS || !made.mustBePrompt(), story);
         if (response instanceof Response.Rejected rejected && rejected.reason() == RejectReason.Overloaded) {
             trace.saw("shed");
-            oracle.demand(mayBeShed, story);
+            oracle.demand(reads.allowShedding(sessionId, response.clientOrderId()), story);
         }
     }
 
     private long millisSince(long nanos) {
         return NANOSECONDS.toMillis(clock.nanoTime() - nanos);
-    }
-
-    /** Only a wait at this front end lets it shed, and only from when the request was sent here. */
-    private final class FrontEnd {
-        private final Map<Request, Long> waiting = new LinkedHashMap<>();
     }
 }

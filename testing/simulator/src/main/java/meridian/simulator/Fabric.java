@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import meridian.platform.Clock;
+import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Wire;
 
@@ -19,11 +20,18 @@ public final class Fabric {
         byte[] onFrame(Wire wire, InetSocketAddress server, boolean fromServer, byte[] frame);
     }
 
+    /** Sees each frame as a server reads it. */
+    @FunctionalInterface
+    public interface ReadWatcher {
+        void onRead(InetSocketAddress server, Link link, byte[] frame);
+    }
+
     record Listener(
             SimulatedNetwork network, InetSocketAddress address, LinkHandler handler, List<SimulatedLink> backlog) {}
 
     final Clock clock;
     final Tap tap;
+    ReadWatcher readWatcher = (server, link, frame) -> {};
 
     /** What a link holds unread, in each direction. */
     int socketBytes = 16 << 10;
@@ -39,6 +47,10 @@ public final class Fabric {
     public Fabric(Clock clock, Tap tap) {
         this.clock = clock;
         this.tap = tap;
+    }
+
+    public void setReadWatcher(ReadWatcher watcher) {
+        readWatcher = watcher;
     }
 
     public void setSocketBytes(int bytes) {

@@ -96,6 +96,9 @@ final class SimulatedLink implements Link {
             }
             byte[] frame = received.remove().frame();
             receivedBytes -= frame.length;
+            if (accepted) {
+                network.fabric.readWatcher.onRead(server, this, frame);
+            }
             handler.onFrame(this, new UnsafeBuffer(frame), 0, frame.length);
         }
         if (frames > 0 && peer.flushedFrames > 0) {

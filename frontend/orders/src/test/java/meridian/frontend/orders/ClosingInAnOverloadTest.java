@@ -6,6 +6,7 @@ import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The venue carries 20 requests a millisecond. A close that reaches its spot book is rejected with {@code InvalidField}. */
 class ClosingInAnOverloadTest {
@@ -26,13 +27,22 @@ class ClosingInAnOverloadTest {
 
     @Test
     void theBusiestSessionLosesNoSliceOfItsPosition() {
+        expectNoSliceLost(500, 10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "X40: the room for closes has a limit", withExceptions = AssertionError.class)
+    void norDoesOneThatSendsAThousandASecond() {
+        expectNoSliceLost(3_000, 1);
+    }
+
+    private void expectNoSliceLost(int slices, int millisApart) {
         Crowd crowd = new Crowd(venue, 600);
         LibraryClient busiest = crowd.traders.get(0);
         venue.sequence.recordsPerMilli = 20;
-        int slices = 500;
         for (int slice = 0; slice < slices; slice++) {
             busiest.offer(Messages.close(0));
-            crowd.trade(30, 10);
+            crowd.trade(30, millisApart);
         }
         venue.runMillis(2_000);
 

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A third of the front ends are lost at once. */
 class LostZoneTest {
@@ -74,6 +75,14 @@ class LostZoneTest {
     }
 
     @Test
+    @ExpectedToFail(value = "X37: the move begins with 1.7 s already spent", withExceptions = AssertionError.class)
+    void evenIfTheElectionIsLong() {
+        SteppedVenue venue = SteppedVenue.inZones("a", "a", "b", "b", "c", "c");
+
+        assertThat(loseAZoneInAnOverload(venue, 40, 0, 900).worstWaitMillis()).isLessThan(2_000);
+    }
+
+    @Test
     void slowAnswersDoNotLeaveTheVenueIdle() {
         SteppedVenue venue = SteppedVenue.inZones("a", "a", "b", "b", "c", "c");
         Crowd crowd = loseAZoneInAnOverload(venue, 30, 200);
@@ -92,6 +101,11 @@ class LostZoneTest {
     }
 
     private static Crowd loseAZoneInAnOverload(SteppedVenue venue, int requestsPerMilli, int delayMillis) {
+        return loseAZoneInAnOverload(venue, requestsPerMilli, delayMillis, ELECTION_MILLIS);
+    }
+
+    private static Crowd loseAZoneInAnOverload(
+            SteppedVenue venue, int requestsPerMilli, int delayMillis, int electionMillis) {
         Crowd crowd = new Crowd(venue, 1_500);
         venue.sequence.recordsPerMilli = 20;
         crowd.trade(requestsPerMilli, 1_500);
@@ -99,7 +113,7 @@ class LostZoneTest {
         venue.frontEnds().subList(0, 2).forEach(frontEnd -> frontEnd.frozen = true);
         venue.frontEnds().forEach(frontEnd -> frontEnd.downlink.delayMillis = delayMillis);
         venue.quorum = false;
-        crowd.trade(requestsPerMilli, ELECTION_MILLIS);
+        crowd.trade(requestsPerMilli, electionMillis);
         venue.quorum = true;
         crowd.trade(requestsPerMilli, 5_000);
         return crowd;

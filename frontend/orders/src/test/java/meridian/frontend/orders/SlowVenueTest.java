@@ -151,7 +151,7 @@ class SlowVenueTest {
     @Test
     void andAsQuicklyIfItIsTheirLinksThatAreSlow() {
         assertThat(LibraryClient.longestWaitMillis(loseAFrontEndBesideSlowOnes(true, true)))
-                .isLessThan(1_500 + 2 * 380);
+                .isLessThan(2_000);
     }
 
     private List<LibraryClient> loseAFrontEndBesideSlowOnes(boolean frozen, boolean onTheirLinks) {
