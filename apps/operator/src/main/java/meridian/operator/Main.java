@@ -82,6 +82,7 @@ public final class Main {
 
     /** A writer keeps its errors to itself, and so does the stream beneath it. */
     private static int runAndCheckOutput(CommandLine.ParseResult parsed) {
+        refuseEmptyLists(parsed);
         int status = new CommandLine.RunLast().execute(parsed);
         List<CommandLine> commands = parsed.asCommandLineList();
         if (commands.stream().noneMatch(command -> command.getOut().checkError()) && !System.out.checkError()) {
@@ -89,6 +90,18 @@ public final class Main {
         }
         commands.get(0).getErr().println("meridian: the command has run, but its output could not all be written");
         return status == 0 ? 1 : status;
+    }
+
+    /** The command would take one for an option that was left out. */
+    private static void refuseEmptyLists(CommandLine.ParseResult parsed) {
+        for (CommandLine.Model.OptionSpec option : parsed.matchedOptions()) {
+            if (!option.splitRegex().isEmpty()
+                    && option.originalStringValues().stream().allMatch(list -> list.matches(",+"))) {
+                throw new CommandLine.ParameterException(
+                        parsed.commandSpec().commandLine(), option.longestName() + " names nothing");
+            }
+        }
+        parsed.subcommands().forEach(Main::refuseEmptyLists);
     }
 
     @Option(names = SUPERVISED_OPTION, hidden = true, scope = ScopeType.INHERIT)

@@ -170,10 +170,12 @@ class BackupTest extends BackupScene {
         assertThat(Long.valueOf(found("records from (\\d+)", succeed("backup --to " + place))))
                 .isGreaterThan(beyond);
         String hash = hashAt(last);
+        List<Response> expiredButKept = responsesOf(ExampleVenue.BOB, beyond);
         Shell.succeed(home.resolve("copy"), "restore --from " + place);
         startRestored(home.resolve("copy"));
 
         assertThat(hashAt(last)).isEqualTo(hash);
+        assertThat(responsesOf(ExampleVenue.BOB, beyond)).isNotEmpty().isEqualTo(expiredButKept);
         deposit(1);
         assertThat(refusal(cluster.directory(), "backup --to " + place)).contains("a place of its own");
         awaitHistory();

@@ -435,6 +435,26 @@ class LedgerTest {
         assertThat(select(database, "select * from order_events")).isEqualTo(before);
     }
 
+    @Test
+    void pruningKeepsAnOrderThatTradedBeforeTheDatabaseBegan() throws SQLException {
+        Database whole = database("from-the-start");
+        write(VENUE, whole, 0, HALF);
+        long cancel = Long.parseLong(select(
+                        whole,
+                        "select min(e.sequence) from order_events e where event = 'Cancelled' and e.sequence > (select max(f.sequence)"
+                                + " from fills f where (f.account_id, f.session_id, f.order_ref) = (e.account_id, e.session_id, e.order_ref))")
+                .get(0));
+        Database late = database("pruned-late");
+        write(VENUE, late, cancel - 1, cancel);
+        List<String> before = select(late, "select * from order_events");
+
+        try (Sql sql = late.connectToMaintain()) {
+            Upkeep.pruneOrders(sql, cancel, Long.MAX_VALUE);
+        }
+
+        assertThat(select(late, "select * from order_events")).isNotEmpty().isEqualTo(before);
+    }
+
     private Database database(String name) {
         return Database.of(new DatabaseFile.Embedded(directory.resolve(name + " ?#%.db")));
     }

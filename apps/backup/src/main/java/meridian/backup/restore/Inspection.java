@@ -5,6 +5,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -14,6 +17,7 @@ import meridian.backup.Names;
 import meridian.backup.place.Place;
 import meridian.core.Core;
 import meridian.core.UnknownVersionException;
+import meridian.platform.Setting;
 import meridian.protocol.OutputHandler;
 import meridian.replica.archive.ChunkFiles;
 import meridian.replica.lineage.Stamp;
@@ -165,6 +169,8 @@ final class Inspection {
     private void fetchOutput(long base, long keepFromSecond, Timelines timelines) throws IOException, Damage {
         long covered = manifest.map(Manifest::outputAfter).orElse(Long.MAX_VALUE);
         long needed = Math.min(base, manifest.map(Manifest::outputThrough).orElse(0L));
+        List<ChunkName> required = new ArrayList<>();
+        List<ChunkName> older = new ArrayList<>();
         for (ChunkName chunk : Names.chunks(place)) {
             if (timelines.idAt(chunk.throughSequence()) != chunk.timelineId() && chunk.throughSequence() <= target) {
                 continue;
@@ -173,25 +179,47 @@ final class Inspection {
             if (expired || chunk.afterSequence() <= covered) {
                 covered = Math.max(covered, chunk.throughSequence());
             }
-            if (!expired && chunk.throughSequence() < lastBlockStart) {
-                fetchChunk(chunk, base);
+            if (expired) {
+                older.add(chunk);
+            } else if (chunk.throughSequence() < lastBlockStart) {
+                required.add(chunk);
+                fetchChunk(
+                        chunk,
+                        chunk.afterSequence() < base
+                                ? ""
+                                : "; without that object, its output is made again from the stream");
             }
         }
         if (covered < needed) {
             throw new Damage(covered, "the responses and reports after record " + covered + " are missing");
         }
+        fetchWhileThereIsRoom(older, required, base);
     }
 
-    private void fetchChunk(ChunkName chunk, long base) throws IOException, Damage {
+    /** An archive keeps output beyond the retention period until it needs the room. */
+    private void fetchWhileThereIsRoom(List<ChunkName> older, List<ChunkName> required, long base)
+            throws IOException, Damage {
+        long archiveMegabytes = manifest.isPresent()
+                ? manifest.get().cluster().get(Setting.OUTPUT_ARCHIVE_MB)
+                : Setting.OUTPUT_ARCHIVE_MB.defaultValue();
+        long room = (archiveMegabytes << 20)
+                - required.stream().mapToLong(ChunkName::bytes).sum();
+        long after = required.stream().mapToLong(ChunkName::afterSequence).reduce(base, Math::min);
+        older.sort(Comparator.comparingLong(ChunkName::throughSequence).reversed());
+        for (ChunkName chunk : older) {
+            if (room > 0 && chunk.afterSequence() < after && after <= chunk.throughSequence()) {
+                fetchChunk(chunk, "; without that object, only output from before the retention period is lost");
+                room -= chunk.bytes();
+                after = chunk.afterSequence();
+            }
+        }
+    }
+
+    private void fetchChunk(ChunkName chunk, String adviceIfDamaged) throws IOException, Damage {
         Path file = staging.chunk(chunk);
         place.download(Names.of(chunk), file);
         if (!ChunkFiles.isSound(file, chunk)) {
-            throw new Damage(
-                    chunk.throughSequence(),
-                    Names.of(chunk) + " is damaged"
-                            + (chunk.afterSequence() < base
-                                    ? ""
-                                    : "; without that object, its output is made again from the stream"));
+            throw new Damage(chunk.throughSequence(), Names.of(chunk) + " is damaged" + adviceIfDamaged);
         }
         if (!staging.keepsFiles()) {
             Files.delete(file);

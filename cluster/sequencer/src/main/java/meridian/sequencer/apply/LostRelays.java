@@ -43,7 +43,7 @@ public final class LostRelays {
         try {
             LINE.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "")
                     .results()
-                    .forEach(line -> node.site()
+                    .forEach(line -> node.cluster()
                             .node(Integer.parseInt(line.group(1)))
                             .ifPresent(relay -> timelinesBefore.put(relay, Integer.parseInt(line.group(2)))));
         } catch (IOException e) {

@@ -57,7 +57,8 @@ public final class RelayCheck {
 
     /**
      * @param relay the one that is furthest beyond the log, if any is, with {@code relaySequence} its last number
-     * @param silent those that have not answered
+     * @param silent those that have not answered, at either site
+     * @param anySilentHere whether one of those is at this site. Only an operator's decision waits for the other site
      * @param unproved the last record of each that has any beyond the log only in {@code stream-damaged}
      * @param anyForgetful whether one may have lost records that it had passed on
      * @param anyGivenUp whether one was passed over as one of the {@link LostRelays}
@@ -68,6 +69,7 @@ public final class RelayCheck {
             long relaySequence,
             Set<NodeConfig> allAhead,
             List<NodeConfig> silent,
+            boolean anySilentHere,
             Map<NodeConfig, Long> unproved,
             boolean anyForgetful,
             boolean anyGivenUp) {
@@ -114,7 +116,7 @@ public final class RelayCheck {
         this.node = node;
         this.network = network;
         this.applier = applier;
-        relays = node.site().nodes(NodeRole.RELAY);
+        relays = node.cluster().nodes(NodeRole.RELAY);
         lost = new LostRelays(node);
     }
 
@@ -165,11 +167,13 @@ public final class RelayCheck {
             relays.forEach(relay -> sources.add(new Source(node.clock(), network, relay.peerAddress())));
         }
         boolean anyAwaited = false;
+        boolean anyForgetful = false;
         boolean anyGivenUp = false;
         Map<NodeConfig, Long> damaged = new LinkedHashMap<>();
         for (int i = 0; i < sources.size(); i++) {
             Comparison comparison = compare(sources.get(i), end, nowNanos);
-            anyAwaited |= comparison == Comparison.AWAITED;
+            anyAwaited |= comparison == Comparison.AWAITED && isHere(relays.get(i));
+            anyForgetful |= sources.get(i).mayHaveForgotten() && isHere(relays.get(i));
             if (comparison == Comparison.AHEAD) {
                 ahead.merge(relays.get(i), sources.get(i).end(), BinaryOperator.maxBy(BY_SEQUENCE));
             }
@@ -193,15 +197,22 @@ public final class RelayCheck {
                     furthest.map(relay -> ahead.get(relay).sequence()).orElse(0L),
                     Set.copyOf(ahead.keySet()),
                     relays.stream().filter(relay -> !answered.contains(relay)).toList(),
+                    relays.stream().anyMatch(relay -> isHere(relay) && !answered.contains(relay)),
                     damaged,
-                    !damaged.isEmpty() || sources.stream().anyMatch(Source::mayHaveForgotten),
+                    !damaged.isEmpty() || anyForgetful,
                     anyGivenUp);
         }
     }
 
+    private boolean isHere(NodeConfig relay) {
+        return relay.sharesASiteWith(node.config());
+    }
+
     /** Whether the venue is known to have gone on without the relay's last records. */
     public boolean isGivenUp(NodeConfig relay, HistoryEnd end, Timelines committed) {
-        return committed.hasGivenUp(end) || lost.isLeftBehind(relay, end.timelines(), committed);
+        return committed.hasGivenUp(end)
+                || (!isHere(relay) && end.timelines().promotions() < committed.promotions())
+                || lost.isLeftBehind(relay, end.timelines(), committed);
     }
 
     private enum Comparison {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -38,8 +39,8 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
             BiPredicate<NodeConfig, HistoryEnd> givenUp,
             Map<String, HistoryEnd> sequencers)
             throws IOException {
-        Map<NodeConfig, Source> answers = ask(node);
-        for (NodeConfig relay : node.site().nodes(NodeRole.RELAY)) {
+        Map<NodeConfig, Source> answers = ask(node, node.cluster());
+        for (NodeConfig relay : node.cluster().nodes(NodeRole.RELAY)) {
             if (answers.containsKey(relay) && lost.contains(relay)) {
                 throw new IOException(
                         relay.name() + " answers, so it is not lost. If its history is a wrong one, stop it");
@@ -64,7 +65,7 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
 
     /** Blocks. Of this site's relays that answer, the one that has the most. */
     public static RelayChoice furthest(Node node) throws IOException {
-        Map<NodeConfig, Source> answers = ask(node);
+        Map<NodeConfig, Source> answers = ask(node, node.site());
         NodeConfig chosen = answers.keySet().stream()
                 .max(Comparator.comparingLong(relay -> answers.get(relay).lastSequence()))
                 .orElseThrow(() -> new IOException("no relay of its site answers"));
@@ -86,12 +87,11 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
     }
 
     /** The sources are closed, and keep what they last heard. */
-    private static Map<NodeConfig, Source> ask(Node node) {
+    private static Map<NodeConfig, Source> ask(Node node, ClusterConfig among) {
         Map<NodeConfig, Source> answers = new TreeMap<>(Comparator.comparingInt(NodeConfig::id));
         try (Network network = node.newNetwork()) {
             Map<NodeConfig, Source> awaited = new LinkedHashMap<>();
-            node.site()
-                    .nodes(NodeRole.RELAY)
+            among.nodes(NodeRole.RELAY)
                     .forEach(relay -> awaited.put(relay, new Source(node.clock(), network, relay.peerAddress())));
             long endNanos = node.clock().nanoTime() + PATIENCE_NANOS;
             while (!awaited.isEmpty() && node.clock().nanoTime() - endNanos < 0) {

@@ -5,7 +5,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.sequencer.numbering.NumberingState;
@@ -112,10 +115,20 @@ final class StreamRefill implements AutoCloseable {
         if (reader.isContradicted()) {
             sources.remove(lastSource);
             close();
-        } else if (sources.size() < StreamReader.sourcesFor(node).size()) {
+        } else if (sources.size() < everyKeeper().size()) {
             stopReading();
             sources.clear();
+            sources.addAll(everyKeeper());
         }
+    }
+
+    /** Records that are put back may be only at the other site. */
+    private List<InetSocketAddress> everyKeeper() {
+        return Stream.concat(
+                        StreamReader.sourcesFor(node).stream(),
+                        node.cluster().nodes(NodeRole.RELAY).stream().map(NodeConfig::peerAddress))
+                .distinct()
+                .toList();
     }
 
     /** Retention has dropped what lies between. */

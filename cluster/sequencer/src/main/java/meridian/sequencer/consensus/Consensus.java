@@ -316,7 +316,7 @@ public final class Consensus implements Duty {
         set(
                 flags,
                 Flag.RELAY_SILENT,
-                finding.filter(found -> !found.silent().isEmpty()).isPresent());
+                finding.filter(RelayCheck.Finding::anySilentHere).isPresent());
         set(
                 flags,
                 Flag.RELAY_FORGETFUL,

@@ -46,7 +46,8 @@ public final class Upkeep {
     }
 
     /**
-     * Deletes the events of orders that were cancelled before a time without a fill, and returns how many.
+     * Deletes the events of orders that were cancelled before a time without a fill, and returns how many. One from before the database's opening may
+     * have had fills that it lacks, and is kept.
      *
      * @param through the last record that is known to be the venue's. A cancel that it has given up leaves its order open
      */
@@ -55,6 +56,8 @@ public final class Upkeep {
                 delete from order_events where (account_id, session_id, order_ref) in (
                     select account_id, session_id, order_ref from order_events
                     where event = 'Cancelled' and time_nanos < ? and sequence <= ?
+                    intersect
+                    select account_id, session_id, order_ref from order_events where event = 'Accepted'
                     except
                     select account_id, session_id, order_ref from fills)""", beforeNanos, through);
         sql.commit();
