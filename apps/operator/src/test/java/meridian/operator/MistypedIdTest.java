@@ -24,6 +24,7 @@ class MistypedIdTest extends HistoryScene {
         cluster.form(Set.of());
         cluster.awaitReady(PATIENCE);
         NodeConfig node = cluster.cluster().node(name);
+        awaitClaim(node);
         cluster.process(node.name()).stop();
         Files.delete(node.directory().resolve("node")); // Release 0.4.0 wrote none.
         String file = Files.readString(cluster.clusterFile());
@@ -38,6 +39,10 @@ class MistypedIdTest extends HistoryScene {
         Files.writeString(cluster.clusterFile(), file);
         cluster.start(name);
         cluster.awaitReady(PATIENCE);
+        awaitClaim(node);
+    }
+
+    private static void awaitClaim(NodeConfig node) {
         Await.until(
                 "its claim",
                 PATIENCE,

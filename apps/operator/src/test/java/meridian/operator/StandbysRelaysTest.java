@@ -22,13 +22,14 @@ class StandbysRelaysTest {
             leaveADepositOnlyAtTheStandby(sites);
             sites.at(WEST).process("west-relay-1").kill();
             sites.start(EAST);
-            awaitWords(sites, "east-sequencer-3", "an operator");
+            awaitWords(sites, "east-sequencer-1", "an operator");
 
-            assertThat(override(sites, "east-sequencer-3").output()).containsPattern("add --lost \\S*west-relay-1");
+            assertThat(override(sites, "east-sequencer-1").output()).containsPattern("add --lost \\S*west-relay-1");
 
             sites.at(WEST).start("west-relay-1");
             awaitWords(sites, "east-sequencer-3", "west-relay-1 holds records");
-            assertThat(override(sites, "east-sequencer-3").output()).contains("meridian put-back east-sequencer-3");
+            awaitWords(sites, "east-sequencer-1", "west-relay-1 holds records");
+            assertThat(override(sites, "east-sequencer-1").output()).contains("meridian put-back east-sequencer-3");
 
             sites.succeed(EAST, "put-back east-sequencer-3 --reason drill");
             Await.until("a leader", PATIENCE, () -> {

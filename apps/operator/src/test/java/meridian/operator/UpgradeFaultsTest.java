@@ -48,7 +48,8 @@ class UpgradeFaultsTest {
     @Test
     void killedAtEverLaterMoments() throws Exception {
         int kills = 0;
-        for (Process upgrade; !(upgrade = start()).waitFor(500 + 70L * kills, TimeUnit.MILLISECONDS); kills++) {
+        for (Process upgrade = start(); !upgrade.waitFor(500 + 70L * kills, TimeUnit.MILLISECONDS); upgrade = start()) {
+            kills++;
             upgrade.destroyForcibly().waitFor();
         }
         System.out.println("upgrade was killed " + kills + " times");
