@@ -119,7 +119,7 @@ inline append(i, j) {
     c = 0;
     do :: c < size[i] && HOLDS(j, i, c) -> c++ :: else -> break od;
     b = leads[i] && j != i && term[j] <= term[i] && c < size[i];
-    b = b && (IN(NEW(LAST(i)) | OLD(LAST(i)), j) || c < committed || floors[j] > 0);
+    b = b && (IN(NEW(LAST(i)) | OLD(LAST(i)), j) || c < committed || (floors[j] > 0 && !IN(OLD(history[committed - 1]) | NEW(history[committed - 1]), j)));
 #ifndef NO_HOLDING_BACK
     if
     :: b && IN(OLD(LAST(i)), j) && !IN(NEW(LAST(i)), j) && c == size[i] - 1 ->
