@@ -411,6 +411,10 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [775](775-what-the-venue-owes.md) What the venue owes, and whether credit would bound it
 - [780](780-lines-for-deleveraging.md) Lines for deleveraging
 - [800](800-testing-the-engine-behind-a-doubtful-reset.md) Testing the engine behind a doubtful reset
+- [785](785-a-window-that-follows-the-debt.md) A window that follows the debt
+- [786](786-a-quicker-move.md) A quicker move
+- [790](790-telling-a-reader-that-it-is-behind.md) Telling a reader that it is behind
+- [791](791-a-late-roles-output-waits.md) A late role's output waits, and the core does not
 
 ## Bugs
 
@@ -421,29 +425,27 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
-- [LT1](bugs/LT1-slow-links-starve-an-overloaded-venue.md) Slow links to the replicas leave an overloaded venue half idle
 - [O36](bugs/O36-a-full-link-that-drops-packets.md) A full link to the clients that drops packets makes outcomes late
 - [P11](bugs/P11-no-leader-just-after-an-admission.md) When the leader died just as a newcomer was admitted, the other three once elected nobody until it came back
 - [P16](bugs/P16-the-last-machine-sends-its-clients-away.md) The last front end closes its connections when both other machines are dead
 - [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
-- [P22](bugs/P22-late-at-the-start-of-a-flood.md) A session that kept its window waited over 2 s at the start of a flood
 - [X11](bugs/X11-a-client-without-a-timeline-is-told-of-a-loss.md) A client that names no timeline is told of a loss that it has not had
 - [X14](bugs/X14-wrong-reports-in-a-starved-move.md) A check reported wrong reports during a move on full processors
 - [X15](bugs/X15-violations-of-an-unknown-kind.md) One starved run had violations of an unknown kind
 - [X17](bugs/X17-like-orders-in-one-millisecond.md) Two like orders that are signed in one millisecond count as one
-- [X25](bugs/X25-resuming-waits-for-the-archive.md) A session that resumes from far back can wait for the archive
 - [X29](bugs/X29-nodes-that-never-became-ready.md) In a few starved runs, a node never became ready
 - [X34](bugs/X34-backups-hold-quick-hashes.md) Backups and nodes' directories hold quick hashes of traders' passwords
 - [X36](bugs/X36-liquidation-waits-for-bids.md) Liquidation waits for bids
-- [X37](bugs/X37-a-lost-zone-in-an-overload.md) Losing a zone in an overload makes orders late
 - [X38](bugs/X38-the-backlog-after-an-outage-is-late.md) The backlog after an outage is late
-- [X39](bugs/X39-feeds-fall-behind-in-a-crash.md) Market data and drop copy fall behind in a crash
 - [X42](bugs/X42-two-silent-addresses-delay-a-stock-engine.md) Two silent addresses make a stock engine's drop copy late
 - [X44](bugs/X44-tests-that-failed-once.md) Some tests have failed once on a starved machine
 
 ### Partly fixed
 
+- [X25](bugs/X25-resuming-waits-for-the-archive.md) A session that resumes from far back can wait for the archive
+- [X37](bugs/X37-a-lost-zone-in-an-overload.md) Losing a zone in an overload makes orders late
+- [X39](bugs/X39-feeds-fall-behind-in-a-crash.md) Market data and drop copy fall behind in a crash
 - [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
 - [X8](bugs/X8-a-finished-orders-web-id-can-change.md) On a nearly full venue, a restart can change a finished order's web ID
 - [X41](bugs/X41-a-starved-roll-is-late.md) A roll is late under TLS, or on starved processors
@@ -456,11 +458,8 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [K17](bugs/K17-strangers-displaced-honest-logins.md) Strangers could delay or displace honest logins
 - [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
 - [K22](bugs/K22-a-reboot-while-another-is-dead.md) With one sequencer of three dead, rebooting the machine of another stops trading until an operator acts, and a wiped one leaves no margin while it catches up
-- [K31](bugs/K31-a-late-role-overfills-its-ring.md) A burst closed a role in both its replicas when their threads were 50 ms late
 - [K37](bugs/K37-pauses-of-the-whole-venue.md) Several things pause the whole venue, and sessions never return to a restarted front end
 - [KC1](bugs/KC1-one-wild-clock-expired-orders.md) One wild clock at a restart expired orders hours early
-- [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
-- [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
 - [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
 - [M12](bugs/M12-one-wrong-feed-of-three.md) One wrong price feed of three could set the mark, or stop liquidation
 - [O7, O14, P5, K29, L3](bugs/O7-waits-had-no-bound.md) Waits grew for as long as an overload or an outage lasted
@@ -469,7 +468,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [P3, K28](bugs/P3-many-sessions-move-under-tls.md) Under TLS, thousands of sessions cannot all move within 2 s
 - [R1](bugs/R1-two-lost-disks-lose-the-venue.md) Losing the two snapshotters' disks lost the venue, although three witnesses held its state
 - [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
-- [R21](bugs/R21-gone-while-a-third-replica-had-it.md) `gone` was said of responses that the third replica still had
 - [RC6](bugs/RC6-deadline-passed-before-the-deadline.md) An order got `DeadlinePassed` before its deadline
 - [RC7](bugs/RC7-a-resend-after-two-minutes-filled-again.md) A resend after two minutes was filled again
 - [TC4](bugs/TC4-recovery-went-on-across-lost-history.md) Recovery went on across lost history
@@ -479,15 +477,22 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X7](bugs/X7-a-forced-undo-reuses-numbers.md) A forced undo of a migration gives up records and reuses their numbers
 - [X21](bugs/X21-stalls-of-25-seconds.md) The venue twice stalled for about 25 s on a starved machine
 - [X24](bugs/X24-a-poisoned-record-needs-witnesses-that-threw.md) A poisoned record could not be rejected if most witnesses died before they threw
-- [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
 - [X32](bugs/X32-an-auth-can-be-replayed.md) A WebSocket's `auth` can be replayed
 - [X33](bugs/X33-floods-delay-logins.md) Floods of connections delay logins
 - [X35](bugs/X35-a-parents-block-left-its-sub-accounts-free.md) A parent's block left its sub-accounts free
 - [X40](bugs/X40-closing-orders-are-shed.md) Closing orders are shed beyond capacity
 - [Z9](bugs/Z9-a-halted-book-refused-cancels.md) A halted book refused single cancels
+- [RR1](bugs/RR1-a-private-stream-is-silently-behind.md) An account's WebSocket stream could be behind without limit, and said nothing
 
 ### Fixed
 
+- [LT1](bugs/LT1-slow-links-starve-an-overloaded-venue.md) Slow links to the replicas leave an overloaded venue half idle
+- [P22](bugs/P22-late-at-the-start-of-a-flood.md) A session that kept its window waited over 2 s at the start of a flood
+- [K31](bugs/K31-a-late-role-overfills-its-ring.md) A burst closed a role in both its replicas when their threads were 50 ms late
+- [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
+- [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
+- [R21](bugs/R21-gone-while-a-third-replica-had-it.md) `gone` was said of responses that the third replica still had
+- [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
 - [CM2](bugs/CM2-two-commands-logged-each-other-out.md) Two commands at once logged each other out
 - [KL5](bugs/KL5-a-second-logon-forgets-a-clock-set-back.md) A second Logon forgets a clock that was set back
 - [KM2](bugs/KM2-a-dead-backup-blocks-the-finalisation.md) A dead backup blocks the finalisation
@@ -940,3 +945,16 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [UG1](bugs/UG1-keys-were-signed-with-another-key.md) Keys were signed with another authority's key
 - [UG2](bugs/UG2-tools-trusted-a-retired-authority.md) Web servers and price feeds trusted a retired authority
 - [SG6](bugs/SG6-a-replica-without-a-relay-exited-with-1.md) A replica whose cluster file gave it no relay exited with 1
+- [FD1](bugs/FD1-a-kept-report-could-not-be-fetched.md) With one replica dead, reports that were kept could not be fetched
+- [FD2](bugs/FD2-a-quiet-firm-got-no-drop-copy.md) With one replica dead, a quiet firm that restarted got no drop copy
+- [FD3](bugs/FD3-an-expired-feed-looked-quiet.md) With one snapshotter dead, an expired feed looked like a quiet market
+- [FD4](bugs/FD4-a-snapshot-froze-the-feeds.md) A snapshot of a long level froze a front end's feeds
+- [KD3](bugs/KD3-a-date-was-refused-on-a-migrated-venue.md) A migrated venue refused a date as a reference, for any account and amount
+- [RE1](bugs/RE1-a-take-profit-got-a-stop-loss-cancelled.md) A tiny released take-profit got one stop-loss cancelled by another
+- [RE2](bugs/RE2-a-lapsed-order-kept-its-owner-out-of-an-auction.md) A lapsed order kept its owner's next order out of an auction
+- [RR2](bugs/RR2-a-question-about-an-unlisted-book.md) A front end's question about an unlisted book ended a replica
+- [SG7](bugs/SG7-an-empty-list-of-roles-made-an-administrator.md) A list of only commas counted as no option at all
+- [SG8](bugs/SG8-pruning-took-orders-that-had-traded.md) `prune-orders` deleted events of orders that had traded before the database began
+- [UG3](bugs/UG3-the-standbys-relays-were-not-asked.md) `override` and `put-back` did not ask the standby's relays
+- [UG4](bugs/UG4-a-refused-activation-halted-the-old-release.md) An activation of version 5 that was refused halted release 0.4.0
+- [UG5](bugs/UG5-a-restore-dropped-responses-that-the-venue-kept.md) A restore dropped responses that the venue still kept
