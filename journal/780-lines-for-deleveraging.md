@@ -20,3 +20,8 @@ A line for each side of a book would need somebody to empty it when a ranking is
 Old lines are never emptied. Their names are the oldest, and go when the 32,768 places are needed. A live line loses a name only if so many others join within the second or so that it lasts, and none of them is used up.
 
 The code that named holders again is gone. So between the roll and the activation of version 5, proposals that are on their way together behave as in release 0.4.0.
+
+## Wrong guess
+
+Lines were at first plain queues, which went before all of a proposal's own names. But a large position passes over small holders, so holders are not handed out in the order of the ranking ([KD1](bugs/KD1-a-line-passed-over-the-first-in-the-ranking.md)).
+Each name now has its place, which takes 128 bytes more. A line for each size of position would have needed no new field, but a rare size would then have had to name thousands of holders again.

@@ -677,6 +677,7 @@
     <field name="counterparties" id="4" type="AccountIds"/>
     <field name="line" id="5" type="int64" sinceVersion="5" description="Shared by proposals that are on their way together"/>
     <field name="joining" id="6" type="int32" sinceVersion="5" description="A bit for each counterparty that joins that line"/>
+    <field name="places" id="7" type="AccountIds" sinceVersion="5" description="Each counterparty's place in the ranking"/>
   </sbe:message>
   <sbe:message name="RiskAlive" id="79" sinceVersion="3">
     <field name="seenTime" id="1" type="int64" description="The venue time of the state that the risk replica has just looked at"/>

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The history role's connections to a PostgreSQL that is in trouble. No node runs. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -42,6 +43,35 @@ class TroubledDatabaseTest extends HistoryScene {
             holder.update("lock table flyway_schema_history");
             assertThatThrownBy(impatient::migrate).isInstanceOf(SQLException.class);
         }
+    }
+
+    /** Every reader would queue behind it meanwhile. Without a limit of its own, it would outlast this test. */
+    @Test
+    void norDoesTheNewColumnWaitBehindADump() throws SQLException {
+        Database patient = Database.of(DatabaseFile.read(DatabaseFile.beside(cluster.clusterFile())), 600);
+        try (Sql dump = connect()) {
+            readFillsBeforeTheNewColumn(dump);
+            assertThatThrownBy(patient::migrate).hasMessageContaining("lock timeout");
+        }
+        patient.migrate();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "KD4: no column can be added to a table that is being read",
+            withExceptions = SQLException.class)
+    void theHistoryIsUpgradedDuringADump() throws SQLException {
+        try (Sql dump = connect()) {
+            readFillsBeforeTheNewColumn(dump);
+            database.migrate();
+        }
+    }
+
+    private static void readFillsBeforeTheNewColumn(Sql dump) throws SQLException {
+        dump.update("alter table fills drop column notional");
+        dump.update("delete from flyway_schema_history where version > '5'");
+        dump.commit();
+        dump.update("lock table fills in access share mode");
     }
 
     @Test

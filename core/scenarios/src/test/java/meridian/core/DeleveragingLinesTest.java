@@ -44,7 +44,17 @@ class DeleveragingLinesTest {
     }
 
     @Test
-    void butNotIfThatHasARankingOfItsOwn() {
+    void aNameThatRanksAheadOfThemDoesNotWait() {
+        propose(whale, 8, first, 1);
+        propose(whale, 8, third, 1);
+
+        propose(bankrupt, 8, second, 1);
+
+        assertThat(List.of(first.size(), second.size(), third.size())).containsExactly(0L, -2L, -6L);
+    }
+
+    @Test
+    void aProposalOfAnotherLineLeavesThemAlone() {
         propose(bankrupt, 8, third, 1);
 
         assertThat(List.of(first.size(), second.size(), third.size())).containsExactly(-6L, -6L, 0L);
@@ -63,6 +73,7 @@ class DeleveragingLinesTest {
         assertThat(bankrupt.size()).isZero();
     }
 
+    /** Holders rank by their IDs. */
     private void propose(Trader account, long line, Trader named, int times) {
         LiquidateEncoder proposal = send.write(new LiquidateEncoder()::wrapAndApplyHeader)
                 .accountId(account.account())
@@ -70,7 +81,7 @@ class DeleveragingLinesTest {
                 .line(line)
                 .joining(-1);
         for (int index = 0; index < times; index++) {
-            proposal.counterparties(index, named.account());
+            proposal.counterparties(index, named.account()).places(index, named.account());
         }
         send.service(Sender.NODE);
     }

@@ -31,6 +31,7 @@ final class Deleveraging {
 
     private final Account counterparty;
     private final Position position;
+    private int turnsLeft;
 
     Deleveraging(State state, Margin margin, Settlement settlement, Cancels cancels, Feed feed) {
         this.venue = state.venue;
@@ -48,55 +49,77 @@ final class Deleveraging {
 
     /** Also for a proposal that was ignored, since those that follow it name others. */
     void keepInLine(LiquidateDecoder proposal) {
-        if (proposal.line() <= 0 || instruments.find(proposal.instrumentId()) == null) {
+        if (!DeleveragingLines.isLine(proposal.line()) || instruments.find(proposal.instrumentId()) == null) {
             return;
         }
         for (int bits = proposal.joining(); bits != 0; bits &= bits - 1) {
-            int name = proposal.counterparties(Integer.numberOfTrailingZeros(bits));
+            int index = Integer.numberOfTrailingZeros(bits);
+            int name = proposal.counterparties(index);
             if (counterparty.find(name)
                     && position.find(name, proposal.instrumentId()).size() != 0) {
-                lines.join(proposal.line(), name);
+                lines.join(proposal.line(), place(proposal, index), name);
             }
         }
     }
 
-    void close(Closeout closeout, long line, int[] names) {
+    private static int place(LiquidateDecoder proposal, int index) {
+        return proposal.places(index) & (DeleveragingLines.PLACES - 1);
+    }
+
+    /** @param proposal null in a roll call, which takes only the largest holders */
+    void close(Closeout closeout, LiquidateDecoder proposal) {
         Instrument perpetual = closeout.ticket.instrument();
         Side side = Sides.opposite(closeout.ticket.order.side());
         long concession = closeout.concession();
-        if (takeFromLine(closeout, line, side, concession)) {
-            return;
-        }
-        boolean goesOn = false;
-        for (int name : names) {
-            goesOn |= name == Liquidations.LARGEST_HOLDERS;
-            if (counterparty.find(name)) {
-                take(closeout, side, concession);
-                if (closeout.wantedAt(perpetual.referencePrice()) == 0) {
-                    return;
-                }
-            }
-        }
+        boolean goesOn = proposal == null || takeNamed(closeout, proposal, side, concession);
         int left = goesOn ? Liquidations.MOST_LARGEST_HOLDERS : 0;
-        while (left > 0 && closeout.wantedAt(perpetual.referencePrice()) > 0) {
+        while (left > 0 && !hasEnough(closeout)) {
             counterparty.moveTo(holders.largest(perpetual.id(), -Sides.signed(side, 1), venue.nowNanos()));
             left -= take(closeout, side, concession);
         }
     }
 
+    /** Returns whether the largest holders are to follow. */
+    private boolean takeNamed(Closeout closeout, LiquidateDecoder proposal, Side side, long concession) {
+        turnsLeft = MOST_FROM_LINE;
+        boolean goesOn = false;
+        for (int index = 0; index < LiquidateDecoder.counterpartiesLength(); index++) {
+            int name = proposal.counterparties(index);
+            goesOn |= name == Liquidations.LARGEST_HOLDERS;
+            if (counterparty.find(name)) {
+                if (takeFromLine(closeout, proposal.line(), place(proposal, index), side, concession)) {
+                    return false;
+                }
+                counterparty.moveTo(name);
+                take(closeout, side, concession);
+                if (hasEnough(closeout)) {
+                    return false;
+                }
+            }
+        }
+        // A full message may be followed by names that rank ahead of the rest of the line.
+        if (proposal.counterparties(LiquidateDecoder.counterpartiesLength() - 1) <= 0) {
+            takeFromLine(closeout, proposal.line(), DeleveragingLines.PLACES, side, concession);
+        }
+        return goesOn;
+    }
+
     /** Returns whether the line had all that was wanted. */
-    private boolean takeFromLine(Closeout closeout, long line, Side side, long concession) {
-        Instrument perpetual = closeout.ticket.instrument();
-        for (int left = MOST_FROM_LINE; left > 0 && line > 0 && counterparty.find(lines.firstAccount(line)); ) {
-            left -= take(closeout, side, concession);
-            if (position.opposite(perpetual.side(side)) == 0) {
+    private boolean takeFromLine(Closeout closeout, long line, int belowPlace, Side side, long concession) {
+        while (turnsLeft > 0 && counterparty.find(lines.firstAccount(line, belowPlace))) {
+            turnsLeft -= take(closeout, side, concession);
+            if (position.opposite(closeout.ticket.instrument().side(side)) == 0) {
                 lines.removeFirst(line);
             }
-            if (closeout.wantedAt(perpetual.referencePrice()) == 0) {
+            if (hasEnough(closeout)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private static boolean hasEnough(Closeout closeout) {
+        return closeout.wantedAt(closeout.ticket.instrument().referencePrice()) == 0;
     }
 
     /** Returns its work, and leaves the counterparty's position in hand. */

@@ -35,10 +35,6 @@ public final class Liquidations {
     /** Or an accomplice could keep an account's orders open for ever, by filling a lot before each record. */
     private static final int RECORDS_PER_CANCEL = 8;
 
-    private static final long NO_LINE = 0;
-    private static final int[] ONLY_LARGEST_HOLDERS = {LARGEST_HOLDERS};
-
-    private final int[] names = new int[LiquidateDecoder.counterpartiesLength()];
     private final IntConsumer queueIfInDistress = this::queueIfInDistress;
     private final State state;
     private final Margin margin;
@@ -86,10 +82,7 @@ public final class Liquidations {
         } else if (account.find(proposal.accountId())
                 && account.liquidationCount() == proposal.liquidationCount()
                 && !margin.isHealthy(account)) {
-            for (int index = 0; index < names.length; index++) {
-                names[index] = proposal.counterparties(index);
-            }
-            liquidate(proposal.instrumentId(), proposal.line(), names);
+            liquidate(proposal.instrumentId(), proposal);
         }
         deleveraging.keepInLine(proposal);
     }
@@ -127,7 +120,7 @@ public final class Liquidations {
                 if (!isBelowMaintenanceOver(2)) {
                     return;
                 }
-                liquidate((short) id, NO_LINE, ONLY_LARGEST_HOLDERS);
+                liquidate((short) id, null);
                 mostWork -= WORK_OF_STEP;
             }
         }
@@ -146,7 +139,7 @@ public final class Liquidations {
         return exact.equity() < exact.maintenance() / divisor;
     }
 
-    private void liquidate(short instrumentId, long line, int[] counterparties) {
+    private void liquidate(short instrumentId, LiquidateDecoder proposal) {
         account.countLiquidation();
         state.touched.add(account.id());
         Instrument perpetual = state.instruments.find(instrumentId);
@@ -158,7 +151,7 @@ public final class Liquidations {
         if (cannotWait || noneRemains && !margin.isHealthy(account) && canClose(perpetual)) {
             closeout.begin(account.id(), perpetual, margin.ofPositionsAlone(account.id()));
             Side side = closeout.ticket.order.side();
-            close(perpetual, line, counterparties);
+            close(perpetual, proposal);
             closed = closeout.ticket.order.filled();
             penalty = closeout.penalty();
             closeout.end();
@@ -201,7 +194,7 @@ public final class Liquidations {
                         state.positions.size(account.id(), perpetual.id()), state.venue.nowNanos());
     }
 
-    private void close(Instrument perpetual, long line, int[] counterparties) {
+    private void close(Instrument perpetual, LiquidateDecoder proposal) {
         Order order = closeout.ticket.order;
         matching.sweep(closeout.ticket, closeout.wanted);
         if (closeout.wantedAt(perpetual.referencePrice()) == 0) {
@@ -210,7 +203,7 @@ public final class Liquidations {
         // If dust has used up the meetings, the next proposal goes on to the real orders behind it, but not for ever.
         boolean stalled = closeout.ticket.side().crosses(order.price());
         if ((!stalled || account.countStall()) && closeout.isUrgent()) {
-            deleveraging.close(closeout, line, counterparties);
+            deleveraging.close(closeout, proposal);
         }
     }
 }

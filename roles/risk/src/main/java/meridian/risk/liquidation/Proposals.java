@@ -15,8 +15,10 @@ final class Proposals {
     private final IntArrayList nobody = new IntArrayList();
     private final UnsafeBuffer message =
             new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + LiquidateEncoder.BLOCK_LENGTH]);
-    private final LiquidateEncoder liquidate =
-            new LiquidateEncoder().wrapAndApplyHeader(message, 0, new MessageHeaderEncoder());
+    private final UnsafeBuffer withoutLine =
+            new UnsafeBuffer(message, 0, MessageHeaderEncoder.ENCODED_LENGTH + LiquidateEncoder.lineEncodingOffset());
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    private final LiquidateEncoder liquidate = new LiquidateEncoder().wrapAndApplyHeader(message, 0, header);
 
     /** @param sent counts the messages */
     Proposals(Proposer proposer, AtomicLong sent) {
@@ -43,11 +45,13 @@ final class Proposals {
                     .liquidationCount((liquidationCount + messages++) & COUNT_BITS);
             int joining = 0;
             for (int place = 0; place < Ranking.NAMES_PER_MESSAGE; place++) {
-                liquidate.counterparties(place, first + place < names.size() ? names.getInt(first + place) : 0);
+                int name = first + place < names.size() ? names.getInt(first + place) : 0;
+                liquidate.counterparties(place, name).places(place, name > 0 ? ranking.placeOf(first + place) : 0);
                 joining |= ranking != null && ranking.joinsLine(first + place) ? 1 << place : 0;
             }
             liquidate.line(ranking == null ? 0 : ranking.line()).joining(joining);
-            proposer.propose(message);
+            header.blockLength(ranking == null ? LiquidateEncoder.lineEncodingOffset() : LiquidateEncoder.BLOCK_LENGTH);
+            proposer.propose(ranking == null ? withoutLine : message);
         }
         sent.addAndGet(messages);
         return messages;

@@ -2,6 +2,7 @@ package meridian.risk.liquidation;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import meridian.core.state.DeleveragingLines;
 import meridian.protocol.sbe.LiquidateEncoder;
 import org.agrona.collections.IntArrayList;
 
@@ -39,6 +40,7 @@ final class Ranking {
     private int firstBySize;
 
     private final BitSet joining = new BitSet();
+    private final int[] placesOfNames = new int[MOST_NAMES];
     private long line;
 
     private int takes;
@@ -89,7 +91,7 @@ final class Ranking {
     /** The following takes are for the proposal that has this account and count. */
     void beginProposal(int accountId, long liquidationCount, long nowNanos) {
         if (handOuts.isEmpty()) {
-            line = ((nowNanos << Short.SIZE) | side.index()) & Long.MAX_VALUE;
+            line = 1 + Math.floorMod(nowNanos * BookSide.COUNT + side.index(), DeleveragingLines.HIGHEST_LINE);
         }
         joining.clear();
         handOuts.beginProposal(accountId, liquidationCount, nowNanos);
@@ -98,6 +100,11 @@ final class Ranking {
     /** The book may take a proposal, so the core keeps its holders under this number for those that are sent before its result is known. */
     long line() {
         return line;
+    }
+
+    /** Of the holder that the proposal names at this index. */
+    int placeOf(int index) {
+        return placesOfNames[index];
     }
 
     /** Whether the proposal's name at this index is new to the line. */
@@ -162,6 +169,7 @@ final class Ranking {
                 joining.set(names.size());
             }
             namedIn[place] = takes;
+            placesOfNames[names.size()] = place;
             names.addInt(accountIds[place]);
         }
     }

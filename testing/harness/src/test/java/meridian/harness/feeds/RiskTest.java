@@ -353,6 +353,26 @@ class RiskTest {
                 .isFalse();
     }
 
+    @Test
+    void norIsOneWhoWasTooSmallForAnEarlierLiquidationPassedOver() {
+        venue.openTrader(13, 0, 300 * 1_105);
+        venue.trade(13, WHALE, 1, MID, 300);
+        for (int id = 100; id < 110; id++) {
+            venue.openTrader(id, 0, 1_105);
+            venue.openTrader(id + 10, 0, 1_105);
+            venue.trade(id, id + 10, 1, MID, 1);
+        }
+        venue.trade(WHALE, ALICE, 1, MID, 100);
+        venue.jumpIndex(1, 9_350);
+        venue.run(300);
+        venue.jumpIndex(1, 9_000);
+        venue.run(300);
+
+        for (int id = 100; id < 120; id++) {
+            assertThat(venue.core.positionSize(id, 1)).as("account %d", id).isZero();
+        }
+    }
+
     /** The short is account 12. The one bid is enough for the first liquidation. */
     private void aLeveragedShortFacesASecondLong(long centsOfTheLong, long bid) {
         venue.openTrader(12, 0, 11_050);

@@ -206,6 +206,9 @@ final class Nodes {
                     dice.between(0, LiquidateEncoder.counterpartiesLength() - 1),
                     dice.spoilInt(dice.pick(world.owners).accountId));
         }
+        for (int index = 0; index < LiquidateEncoder.placesLength(); index++) {
+            proposal.places(index, (index + proposals) % 40 - 1);
+        }
         // The largest holders, and a roll call.
         if (dice.hostile && ++proposals % 6 == 0) {
             proposal.counterparties(proposals % LiquidateEncoder.counterpartiesLength(), -1);

@@ -10,6 +10,7 @@ import java.math.RoundingMode;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCause;
@@ -35,6 +36,8 @@ final class Liquidation {
     private int lastCalledId;
     private long roundBeganNanos;
 
+    private record Named(List<Integer> names, IntUnaryOperator places, long line) {}
+
     Liquidation(Venue venue, Outputs outputs, Cancelling cancelling, Matching matching, Settlement settlement) {
         this.venue = venue;
         this.outputs = outputs;
@@ -56,7 +59,10 @@ final class Liquidation {
         } else if (account != null
                 && proposal.liquidationCount() == account.liquidations % COUNT_MODULUS
                 && !account.isHealthy()) {
-            liquidate(account, proposal.instrumentId(), proposal.line(), names);
+            liquidate(
+                    account,
+                    proposal.instrumentId(),
+                    new Named(names, index -> Lines.place(proposal, index), proposal.line()));
         }
         venue.lines.afterProposal(venue, proposal);
     }
@@ -134,14 +140,14 @@ final class Liquidation {
                         && canClose(account, position.instrument)
                         && account.equity() < account.maintenance() / 2) {
                     venue.count(Case.LIQUIDATION_BY_ROLL_CALL);
-                    liquidate(account, (short) position.instrument.id, 0, List.of(-1));
+                    liquidate(account, (short) position.instrument.id, new Named(List.of(-1), index -> 0, 0));
                     liquidations++;
                 }
             }
         }
     }
 
-    private void liquidate(Account account, short instrumentId, long line, List<Integer> names) {
+    private void liquidate(Account account, short instrumentId, Named named) {
         account.liquidations++;
         Instrument instrument = venue.instruments.get(instrumentId);
         boolean cannotWait =
@@ -158,7 +164,7 @@ final class Liquidation {
         long closed = 0;
         long penalty = 0;
         if (cannotWait || noneRemains && !account.isHealthy() && canClose(account, instrument)) {
-            Order order = close(account, instrument, line, names);
+            Order order = close(account, instrument, named);
             closed = order.filled;
             if (venue.version >= 5 && closed > 0 && order.open > 0) {
                 outputs.remainderOfLiquidation(order);
@@ -208,7 +214,7 @@ final class Liquidation {
     }
 
     /** Steps 2 to 4. Returns the order, whose price is the limit. */
-    private Order close(Account account, Instrument instrument, long line, List<Integer> names) {
+    private Order close(Account account, Instrument instrument, Named named) {
         Position position = account.position(instrument);
         long room = room(account, position);
         long limit = instrument.clampPrice(instrument.mark() - Long.signum(position.size) * room);
@@ -230,16 +236,23 @@ final class Liquidation {
                 room = room(account, position);
                 venue.countIf(room != before, Case.ROOM_CHANGED_BY_BOOK);
             }
-            deleverageLine(order, line, room);
-            for (int name : names) {
+            List<Integer> names = named.names();
+            int turns = 1_000;
+            for (int index = 0; index < names.size(); index++) {
+                Account counterparty = venue.accounts.get(names.get(index));
+                if (counterparty != null) {
+                    turns -= deleverageLine(order, named.line(), named.places().applyAsInt(index), turns, room);
+                }
                 long wanted = order.open == 0 ? 0 : wanted(order, instrument.mark());
-                Account counterparty = venue.accounts.get(name);
                 if (wanted > 0 && counterparty != null) {
                     long opposite = counterparty.position(instrument).opposite(Numbers.opposite(order.side));
                     if (opposite > 0) {
                         deleverage(counterparty, order, Math.min(opposite, wanted), room);
                     }
                 }
+            }
+            if (names.get(names.size() - 1) <= 0) {
+                deleverageLine(order, named.line(), Integer.MAX_VALUE, turns, room);
             }
             if (names.contains(-1)) {
                 deleverageLargestHolders(order, room);
@@ -248,14 +261,16 @@ final class Liquidation {
         return order;
     }
 
-    private void deleverageLine(Order order, long line, long room) {
+    /** Returns its turns, and the orders that they have cancelled. */
+    private int deleverageLine(Order order, long line, int belowPlace, int most, long room) {
         Side side = Numbers.opposite(order.side);
         int ordersBefore = venue.openOrders;
-        for (int turns = 0; turns + ordersBefore - venue.openOrders < 1_000; turns++) {
+        for (int turns = 0; ; turns++) {
+            int work = turns + ordersBefore - venue.openOrders;
             long wanted = order.open == 0 ? 0 : wanted(order, order.instrument.mark());
-            Account first = venue.lines.first(line);
-            if (wanted == 0 || first == null) {
-                return;
+            Account first = venue.lines.first(line, belowPlace);
+            if (wanted == 0 || first == null || work >= most) {
+                return work;
             }
             Position position = first.position(order.instrument);
             if (position.opposite(side) > 0) {
