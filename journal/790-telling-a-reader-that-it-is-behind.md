@@ -31,3 +31,17 @@ Every FIX message takes its number from the firm's stream, so no warning can ove
 That leaves the end of the session as the one way to tell a stock engine. It costs the firm its late reports until a front end has caught up. So a firm may choose to measure instead, with TestRequests, whose answers are sequenced. The library does.
 
 A session must not end wrongly, so this uses a lag that errs on the short side, and only while the front end hears a leader. The long estimate is seconds too long just after an outage.
+
+## On real processes
+
+[The experiment](../experiments/late-readers/run) pauses nodes of the example venue for 6 s, or slows the readers' links until they are 4.8 s behind. These are the seconds of lag at which each reader was first told, by a notice or a disconnection.
+There was one run of each build, on a machine with far more load than processors.
+
+| Fault | Java subscriber, 0.4.0 | Now | Plain FIX engine, 0.4.0 | Now | WebSocket, 0.4.0 | Now |
+|---|---|---|---|---|---|---|
+| Relays paused | 1.49 | 1.49 | Never | 1.97 | 3.50 | 2.00 |
+| Replicas paused | 0.78 | 0.79 | Never | 1.93 | 2.81 | 1.95 |
+| Front ends paused | 4.86 | 1.89 | Never | Never | Never | 1.80 |
+| The reader's link slowed | Never | 1.70 | Never | Never | Not tried | Not tried |
+
+The Java client for drop copy was told within 1.3 s in every case of both builds. A stream that keeps coming ever later inside the venue was tried only in simulation.
