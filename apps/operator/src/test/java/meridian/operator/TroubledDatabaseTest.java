@@ -58,7 +58,7 @@ class TroubledDatabaseTest extends HistoryScene {
 
     @Test
     @ExpectedToFail(
-            value = "KD4: no column can be added to a table that is being read",
+            value = "KD2: no column can be added to a table that is being read",
             withExceptions = SQLException.class)
     void theHistoryIsUpgradedDuringADump() throws SQLException {
         try (Sql dump = connect()) {

@@ -1,4 +1,4 @@
-# KD4: The history's new column waited behind a dump, and blocked every reader
+# KD2: The history's new column waited behind a dump, and blocked every reader
 
 Status: partly fixed. A history node that is upgraded during a dump writes nothing until that ends.
 
