@@ -18,7 +18,7 @@ A proposal gives each name's place in the ranking. Lines are sorted by that, and
 
 ## Test
 
-`DeleveragingLinesTest.aNameThatRanksAheadOfThemDoesNotWait`, and `RiskTest.norIsOneWhoWasTooSmallForAnEarlierLiquidationPassedOver`.
+`DeleveragingLinesTest.aNameThatRanksAheadOfThemDoesNotWait`, and `RiskTest.norIsOneWhoWasTooSmallForAnEarlierLiquidationPassedOver`, which failed without the fix.
 
 ## Cost
 

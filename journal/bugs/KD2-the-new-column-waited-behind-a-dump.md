@@ -14,7 +14,7 @@ The fix of [VW5](VW5-an-auctions-order-has-two-values.md) adds a column to `fill
 
 ## Fix
 
-The migration waits for only 100 ms, and the node then tries again. So readers go on, though with a history that stands still.
+The migration waits for only 100 ms, and the node then tries again. So `meridian fills` and other readers are answered. The web server still refuses reads that need a current history, with 503.
 
 A table of its own would need no such lock. But web servers' users are granted each table by name, so they could read no fills at all until an operator had granted the new one.
 
