@@ -1,6 +1,6 @@
 # BK10: After a second loss, the documented way back was refused
 
-Status: partly fixed.
+Status: partly fixed. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows why no whole fix can exist.
 
 Found by: the outside test of backups.
 

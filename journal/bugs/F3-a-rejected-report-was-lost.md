@@ -1,6 +1,6 @@
 # F3: A report that a firm's engine rejected was lost, and the venue said nothing
 
-Status: partly fixed. A report is not repeated if its front end dies just then.
+Status: partly fixed. A report is not repeated if its front end dies just then. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows why no whole fix can exist.
 
 Found by: a model's review of market data, queries and drop copy, at c2afe8e.
 

@@ -1,6 +1,6 @@
 # K17: Strangers could delay or displace honest logins
 
-Status: partly fixed.
+Status: partly fixed. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows why no whole fix can exist.
 
 Found by: a model's review of what the project's own documents admit, at c2afe8e.
 

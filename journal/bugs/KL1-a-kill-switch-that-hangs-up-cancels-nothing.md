@@ -18,7 +18,7 @@ An `OrderFlow` that has outlived its connection may log in while its Logon is st
 
 ## Test
 
-`FixDisconnectTest.evenIfItHasOnlyJustLoggedOn` and `andEvenIfTheFirstDeskDoesNotAnswer`. On real processes, three orders of three were cancelled with the fix.
+`FixDisconnectTest.evenIfItHasOnlyJustLoggedOn` and `andEvenIfTheFirstDeskDoesNotAnswer`, which fails without the fix. On real processes, three orders of three were cancelled with the fix.
 
 ## Cost
 

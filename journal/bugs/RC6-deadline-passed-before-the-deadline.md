@@ -1,6 +1,6 @@
 # RC6: An order got `DeadlinePassed` before its deadline
 
-Status: partly fixed. An order with a long deadline that is resent unmarked can execute in the next timeline, though only before that deadline.
+Status: partly fixed. An order with a long deadline that is resent unmarked can execute in the next timeline, though only before that deadline. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows why no whole fix can exist.
 
 Found by: the check of recorded requests, at 24bad843.
 

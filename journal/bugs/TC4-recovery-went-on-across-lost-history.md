@@ -1,6 +1,6 @@
 # TC4: Recovery went on across lost history
 
-Status: partly fixed.
+Status: partly fixed. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows why no whole fix can exist.
 
 Found by: the second outside test of the clients, at 24bad843.
 

@@ -14,4 +14,4 @@ As part of [WB10](WB10-an-order-filled-after-cancel-all.md), such a rejection pr
 
 ## Test
 
-`cancelAllOverTheRateDoesNotTakeAHaltedBookForEmpty` in `testing/ccxt/requests.test.js`, which `WebAnswersTest` runs.
+`cancelAllOverTheRateDoesNotTakeAHaltedBookForEmpty` in `testing/ccxt/version-four.test.js`, which `WebOnVersionFourTest` runs. From version 5 a halted book takes cancels, so the scene of that name in `requests.test.js` expects the order to be gone.

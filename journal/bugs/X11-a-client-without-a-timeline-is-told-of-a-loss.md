@@ -1,6 +1,6 @@
 # X11: A client that names no timeline is told of a loss that it has not had
 
-Status: open.
+Status: open. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows why no whole fix can exist.
 
 Found by: the check before release 0.3.0 ([journal 380](../380-the-check-before-release-0-3-0.md)).
 

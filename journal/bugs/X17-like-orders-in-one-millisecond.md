@@ -1,6 +1,6 @@
 # X17: Two like orders that are signed in one millisecond count as one
 
-Status: open.
+Status: open. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows why no whole fix can exist.
 
 Found by: the design of the web API ([440](../440-web-servers-take-turns-at-a-key.md)). The second gets 110072, with the ID of the first.
 

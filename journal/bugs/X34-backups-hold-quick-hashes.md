@@ -32,6 +32,8 @@ Even the first would use up much of a failover's time, and would not save a weak
 | Mix in a secret that only the keys' directory holds, or encrypt the files with one | A backup has no key, so that a venue can be restored with new ones. Losing the site would then lock every trader out. Hashes that are stored already would stay as they are |
 | Longer passwords | SoupBinTCP carries ten characters |
 
+[Journal 801](../801-a-secret-in-the-passwords-hashes.md) works out what such a secret would need. It has not been built.
+
 Passwords that the commands make have 60 random bits and a salt each, so one of them takes about 6 × 10^17 guesses.
 
 ## Test

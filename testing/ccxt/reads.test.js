@@ -1,7 +1,7 @@
 // A read is complete, reflects all that its key has been shown, and agrees with every other view.
 import assert from 'node:assert/strict';
 import { letVenueTimePass, listSpot, newSpot, newTrader, place, play } from './scenes.js';
-import { eventually, meridian, patiently } from './venue.js';
+import { createKey, eventually, meridian, patiently, ready, url } from './venue.js';
 
 const [SPOT, PERPETUAL] = ['BTC/USD', 'BTC/USD:USD'];
 const ids = (list) => list.map(({ id }) => id).sort();
@@ -102,6 +102,32 @@ async function anEndedStopIsTheSameByEitherName() {
   await eventually(async () => assert.deepEqual(await rows(trader, 'OrderRealtime', { orderLinkId: 'stop' }), byId));
 }
 
+async function aReleasedStopEndsInEachListThatHasShownIt() {
+  const trader = await newTrader(220);
+  const symbol = await newSpot('FREED', 200, trader, other);
+  const stop = await place(trader, symbol, 'buy', 2, 9.9, { triggerPrice: 10.1 });
+  const listsWithIt = async (list) => {
+    const has = async (orderFilter) => (await rows(trader, list, { orderFilter })).some(({ orderId }) => orderId === stop);
+    return { Order: await has('Order'), StopOrder: await has('StopOrder') };
+  };
+  assert.deepEqual(await listsWithIt('OrderRealtime'), { Order: false, StopOrder: true });
+  await place(other, symbol, 'sell', 1, 10.1);
+  await place(trader, symbol, 'buy', 1, 10.1);
+  await eventually(async () => assert.deepEqual(await listsWithIt('OrderRealtime'), { Order: true, StopOrder: false }));
+  await patiently(() => trader.cancelAllOrders(symbol));
+  assert.deepEqual(await listsWithIt('OrderHistory'), { Order: true, StopOrder: true });
+}
+
+async function anotherProtocolsTagMayBeginWithATilde() {
+  const trader = await ready(await createKey(12, 'trade'), url);
+  await meridian('order buy 0.01 BTC-USD 59000 --session 12 --tag ~grid');
+  const unnamed = await place(trader, SPOT, 'buy', 0.01, 59_000, { clientOrderId: undefined });
+  const open = await rows(trader, 'OrderRealtime');
+  assert.equal(open.find(({ orderId }) => orderId === unnamed).orderLinkId, '');
+  assert.equal(open.filter(({ orderLinkId }) => orderLinkId === '~grid').length, 1);
+  assert.equal((await rows(trader, 'OrderRealtime', { orderLinkId: '~grid' })).length, 1);
+}
+
 /** ccxt does not escape its queries. */
 async function aLinkIdFindsItsOwnOrderOrIsRefused() {
   const trader = await newTrader(207);
@@ -144,6 +170,8 @@ await play(
   aSymbolThatIsListedAgainKeepsItsPast,
   anOrderHasOneValue,
   anEndedStopIsTheSameByEitherName,
+  aReleasedStopEndsInEachListThatHasShownIt,
+  anotherProtocolsTagMayBeginWithATilde,
   aLinkIdFindsItsOwnOrderOrIsRefused,
   aReversedPositionHasOneSide,
   fundingRatesGoOnFromTheTimeAskedFor,

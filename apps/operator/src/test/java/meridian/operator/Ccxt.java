@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +27,7 @@ import meridian.platform.NodeRole;
 /** Runs the tests in testing/ccxt against a local venue, and does to the venue what they ask. */
 final class Ccxt {
     private static final Path SCRIPTS = Path.of("../../testing/ccxt");
+    private static final String UP = "up --base-port 0 --nodes relay=1,matching=1,risk=1";
     private static final String COMMAND = "meridian ";
     private static final String KILL = "meridian kill ";
     private static final String PAUSE = "meridian pause ";
@@ -49,7 +51,23 @@ final class Ccxt {
 
     /** Starts the example venue. */
     static Ccxt up(Path directory) throws IOException {
-        String up = Shell.succeed(directory, "up --base-port 0 --nodes relay=1,matching=1,risk=1");
+        return of(directory, Shell.succeed(directory, UP));
+    }
+
+    /** The same with other nodes than this build's. */
+    static Ccxt up(Path directory, List<String> classPath) throws IOException {
+        List<String> command = command(String.join(File.pathSeparator, classPath), directory, Stream.of(UP.split(" ")));
+        Path output = directory.resolveSibling("up.log");
+        new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(output.toFile())
+                .start()
+                .onExit()
+                .join();
+        return of(directory, Files.readString(output));
+    }
+
+    private static Ccxt of(Path directory, String up) throws IOException {
         Matcher address = Pattern.compile("web +(http://\\S+)").matcher(up);
         assertThat(address.find()).as(up).isTrue();
         return new Ccxt(directory, address.group(1), webCommand(directory));
@@ -64,19 +82,22 @@ final class Ccxt {
     }
 
     static List<String> webCommand(Path cluster, String... options) {
-        return Stream.concat(
-                        Stream.of(
-                                ProcessHandle.current().info().command().orElseThrow(),
-                                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
-                                "-cp",
-                                System.getProperty("java.class.path"),
-                                Main.class.getName(),
-                                "web",
-                                "--session=10",
-                                "--port=0",
-                                "--cluster=" + cluster),
-                        Stream.of(options))
-                .toList();
+        return command(
+                System.getProperty("java.class.path"),
+                cluster,
+                Stream.concat(Stream.of("web", "--session=10", "--port=0"), Stream.of(options)));
+    }
+
+    private static List<String> command(String classPath, Path cluster, Stream<String> words) {
+        List<String> command = new ArrayList<>(List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                "-cp",
+                classPath,
+                Main.class.getName()));
+        words.forEach(command::add);
+        command.add("--cluster=" + cluster);
+        return command;
     }
 
     /** Those that no file may have. */

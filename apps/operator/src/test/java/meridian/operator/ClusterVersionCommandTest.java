@@ -3,7 +3,6 @@ package meridian.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,8 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import javax.tools.ToolProvider;
 import meridian.client.RejectedException;
 import meridian.core.Core;
 import meridian.operator.cluster.Await;
@@ -174,26 +171,10 @@ class ClusterVersionCommandTest {
     }
 
     static Distribution nextRelease(Path home) throws IOException {
-        String source = Files.readString(
-                Path.of("../../protocol/messages/src/main/java/meridian/protocol/version/KnownVersions.java"));
-        String added = ", new ClusterVersion(" + NEXT + ", " + Core.newestRules() + "));";
-        Path file = Files.writeString(
-                home.resolve("KnownVersions.java"), source.replaceFirst("(?s)(ALL =.*?)\\);", "$1" + added));
-        String classes = home.resolve("next-release").toString();
-        List<String> classPath = Distribution.current().classPath();
-        int status = ToolProvider.getSystemJavaCompiler()
-                .run(
-                        null,
-                        null,
-                        null,
-                        "-proc:none",
-                        "-cp",
-                        String.join(File.pathSeparator, classPath),
-                        "-d",
-                        classes,
-                        file.toString());
-        assertThat(status).isZero();
-        return new Distribution(
-                Stream.concat(Stream.of(classes), classPath.stream()).toList());
+        return PatchedRelease.of(
+                home,
+                "protocol/messages/src/main/java/meridian/protocol/version/KnownVersions.java",
+                "(?s)(ALL =.*?)\\);",
+                "$1, new ClusterVersion(" + NEXT + ", " + Core.newestRules() + "));");
     }
 }

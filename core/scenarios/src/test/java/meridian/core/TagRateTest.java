@@ -19,12 +19,15 @@ import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
+import meridian.protocol.version.KnownVersions;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 
 /** Tags outlive their orders, so a steady rate of tagged orders takes a steady part of the venue's room. */
 class TagRateTest {
     private static final int DEFAULT_HEAP_MEGABYTES = 4_096;
+    private static final int LARGER_HEAP_MEGABYTES = 5_120;
+    private static final int DEFAULT_CAPACITY = 2_000_000;
     private static final int OPEN_ORDERS = 1_700_000;
     private static final int CLEARING = 2;
     private static final int BUSY = 3;
@@ -48,6 +51,21 @@ class TagRateTest {
         send.setCapacity(OPEN_ORDERS);
         assertThat(rejections).isEmpty();
         assertThat(core.heapNeededBytes()).isLessThan((long) DEFAULT_HEAP_MEGABYTES << 20);
+
+        send.alive(Sender.NODE, 2, LARGER_HEAP_MEGABYTES);
+        assertThatTheDefaultCapacityFits(LARGER_HEAP_MEGABYTES);
+    }
+
+    @Test
+    void underVersionFourItDoesSoBesideAFullBook() {
+        open(DEFAULT_HEAP_MEGABYTES, 4);
+
+        trade(10_000, 125);
+        long settledBytes = core.stateBytes();
+        trade(10_000, 185);
+
+        assertThat(core.stateBytes()).isEqualTo(settledBytes).isLessThan(core.footprintBytes());
+        assertThatTheDefaultCapacityFits(DEFAULT_HEAP_MEGABYTES);
     }
 
     @Test
@@ -64,8 +82,18 @@ class TagRateTest {
         assertThat(rejections).containsExactly(RejectReason.DuplicateTag);
     }
 
+    private void assertThatTheDefaultCapacityFits(int heapMegabytes) {
+        send.setCapacity(DEFAULT_CAPACITY);
+        assertThat(rejections).isEmpty();
+        assertThat(core.heapNeededBytes()).isLessThan((long) heapMegabytes << 20);
+    }
+
     private void open(int heapMegabytes) {
-        send.genesis(2);
+        open(heapMegabytes, KnownVersions.ALL.newest());
+    }
+
+    private void open(int heapMegabytes, int clusterVersion) {
+        send.genesis(2, clusterVersion);
         send.alive(Sender.NODE, 2, heapMegabytes);
         send.openSession(CLEARING, SessionKind.Clearing, 0);
         send.listAsset(DOLLARS, 0);

@@ -30,7 +30,7 @@ class TimelineTest {
     private static final String FIRST_TIMELINE = "000000A001";
     private static final int OPERATOR = 50;
 
-    private final SteppedVenue venue = SteppedVenue.onTheNewestVersion();
+    private final SteppedVenue venue = newVenue();
 
     TimelineTest() {
         venue.depositGold();
@@ -154,7 +154,7 @@ class TimelineTest {
         venue.runMillis(20);
 
         assertThat(alice.failure).isNull();
-        assertThat(alice.count(frontEndDies ? RejectReason.DeadlinePassed : RejectReason.VenueRestarted))
+        assertThat(alice.count(frontEndDies ? RejectReason.DeadlinePassed : reasonForAnOldOrder()))
                 .isEqualTo(1);
         assertThat(alice.outcomes().get(1)).isInstanceOf(Response.OrderAccepted.class);
     }
@@ -168,7 +168,7 @@ class TimelineTest {
         BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);
         second.request(order);
         venue.runMillis(10);
-        assertThat(((Response.Rejected) second.last()).reason()).isEqualTo(RejectReason.VenueRestarted);
+        assertThat(((Response.Rejected) second.last()).reason()).isEqualTo(reasonForAnOldOrder());
 
         second.request(orderMadeNow(2));
         venue.runMillis(10);
@@ -213,7 +213,7 @@ class TimelineTest {
 
     @Test
     void whichIsToldTheTrueReasonIfTheOutageWasNotMeasured() {
-        assertThat(((Response.Rejected) outcomeOfALongDeadline(7_900)).reason()).isEqualTo(RejectReason.VenueRestarted);
+        assertThat(((Response.Rejected) outcomeOfALongDeadline(7_900)).reason()).isEqualTo(reasonForAnOldOrder());
     }
 
     @Test
@@ -231,7 +231,15 @@ class TimelineTest {
         assertThat(second.last()).isInstanceOf(Response.Rejected.class);
     }
 
-    private Response outcomeOfALongDeadline(long unmeasuredMillis) {
+    SteppedVenue newVenue() {
+        return SteppedVenue.onTheNewestVersion();
+    }
+
+    RejectReason reasonForAnOldOrder() {
+        return RejectReason.VenueRestarted;
+    }
+
+    Response outcomeOfALongDeadline(long unmeasuredMillis) {
         BareClient first = resume("", 0);
         outage(8_000, unmeasuredMillis);
         BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);

@@ -41,7 +41,7 @@ final class AccountDocuments {
                 "orderId",
                 ids.order(sessionId, orderRef),
                 "orderLinkId",
-                tag.startsWith(OrderRequests.UNNAMED) ? "" : tag);
+                OrderRequests.SIGNATURE_TAG.matcher(tag).matches() ? "" : tag);
     }
 
     static OrderState state(OwnOrder report, Market market, long acceptedNanos) {

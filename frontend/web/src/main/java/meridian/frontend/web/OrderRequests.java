@@ -32,14 +32,16 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  * one path from being taken at another, since the signature does not cover the path.
  */
 final class OrderRequests {
-    /** No client's own ID can begin with it. */
-    static final String UNNAMED = "~";
+    private static final String UNNAMED = "~";
+
+    /** The tag of an order that its client has not named. Other protocols' tags may begin in the same way. */
+    static final Pattern SIGNATURE_TAG = Pattern.compile(UNNAMED + "\\p{XDigit}{35}");
 
     /** ccxt passes its own name for it on. */
     static final List<String> LINK_ID_FIELDS = List.of("orderLinkId", "clientOrderId");
 
     private static final int TAG_CHARS = 36;
-    private static final Pattern LINK_ID = Pattern.compile("[!-}][!-~]{0,35}");
+    private static final Pattern LINK_ID = Pattern.compile("(?!" + SIGNATURE_TAG + ")[!-~]{1,36}");
 
     /** A sound server is well within this, and a key that is shut out for so long has hardly noticed. */
     private static final long MOST_AHEAD_OF_VENUE_MILLIS = 5_000;
@@ -230,9 +232,8 @@ final class OrderRequests {
 
     private static String linkId(Query request, String field) {
         if (!LINK_ID.matcher(request.text(field)).matches()) {
-            throw Refusal.badParameter(
-                    "orderLinkId has up to 36 printable ASCII characters and no space, and does not begin with "
-                            + UNNAMED);
+            throw Refusal.badParameter("orderLinkId has up to 36 printable ASCII characters and no space, and is not "
+                    + UNNAMED + " with 35 hexadecimal digits");
         }
         return request.text(field);
     }

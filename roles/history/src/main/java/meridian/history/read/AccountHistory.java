@@ -108,7 +108,10 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
                     select count(*) from order_events a
                     where a.account_id = ? and a.session_id = e.session_id and a.order_ref = e.order_ref
                         and a.event = 'Accepted' and a.%1$s and a.time_nanos between ? and ?
-                        and case when a.trigger_kind is null then ? else ? end) > 0
+                        and case when a.trigger_kind is null then ? else ? or (? and exists (
+                            select 1 from order_events t
+                            where t.account_id = a.account_id and t.session_id = a.session_id
+                                and t.order_ref = a.order_ref and t.event = 'Triggered')) end) > 0
                 order by 1 desc, 2 desc, 3 desc""".formatted(books.condition());
         List<OrderState.Id> ids = inSlices(
                 page,
@@ -127,7 +130,8 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
                         wanted.placedFromNanos(),
                         wanted.placedThroughNanos(),
                         wanted.plain(),
-                        wanted.stops()));
+                        wanted.stops(),
+                        wanted.plain()));
         List<OrderState> orders = new ArrayList<>();
         for (OrderState.Id id : ids) {
             requireTimeLeft(startNanos);
