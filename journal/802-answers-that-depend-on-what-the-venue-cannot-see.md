@@ -39,4 +39,4 @@ The SQL history has every tag, but it is optional and lags, and orders must be t
 
 ## The result
 
-BC1 failed the third condition, and was mended. The others stay open, each with the choice that its page describes.
+BC1 failed the third condition, so its engine is now asked. The others stay open, each with the choice that its page describes.

@@ -1,6 +1,6 @@
 # BC1: A Logon that is held up in the network still resets its session
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: the outside test of the core's mends.
 
@@ -30,4 +30,8 @@ If it is not later than the last, it is answered on probation, and takes effect 
 An engine whose clock is set back to before its last Logon has its first requests wait for one more round of the sequence if it resets. Otherwise it is refused once, or more often if the venue's own delay varies by over 500 ms. A row of `fixOrigin` grows from 32 to 64 bytes.
 
 Two abandoned Logons that do not reset can still end a connection if they are held up equally long. Its engine resumes, and loses nothing.
-A reset is doubted only by its SendingTime, so an abandoned one passes if its engine's clock was also set back between it and the next Logon.
+
+## Still open
+
+A reset is doubted only by its SendingTime. So an abandoned one passes if the clock was also set back, to before that time, between it and the next Logon. `LateLogonTest.norDoesOneFromBeforeAClockWasSetBack` is expected to fail.
+Testing every reset would mend that, but would change what every engine that resets is sent.

@@ -1,5 +1,6 @@
 package meridian.harness.feeds;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -70,6 +71,21 @@ class LateLogonTest extends DropCopyScene {
             abandoned.link.close();
         }
         venue.run(100);
+
+        assertThat(logonsAccepted()).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "BC1: its SendingTime is the later one", withExceptions = AssertionError.class)
+    void norDoesOneFromBeforeAClockWasSetBack() {
+        venue.stepVenueTimeToo();
+        firmsTarget = Fix.ORDERS;
+        long sentNanos = venue.epochNanos();
+        venue.run(2_000);
+        resetSentAt(venue.epochNanos() - SECONDS.toNanos(3));
+        venue.run(1_000);
+
+        resetSentAt(sentNanos).link.close();
 
         assertThat(logonsAccepted()).isOne();
     }
