@@ -115,7 +115,7 @@ public final class ReplicaPair {
         reviewedNanos = clock.nanoTime();
         advancedNanos = reviewedNanos - STALLED_NANOS;
         sources = new Source[Math.min(2, replicas.size())];
-        questions = new OpenQuestions(replicas, sources, third, role == NodeRole.MARKETDATA);
+        questions = new OpenQuestions(replicas, sources, third);
         for (int place = 0; place < sources.length; place++) {
             dial(place);
         }
@@ -162,7 +162,11 @@ public final class ReplicaPair {
     }
 
     public void replay(Replay wanted, Replay.Reader reader) {
-        ask(Question.REPLAY, wanted.encode(), wanted.askerFor(reader));
+        replay(Question.REPLAY, wanted, reader);
+    }
+
+    public void replay(int topic, Replay wanted, Replay.Reader reader) {
+        ask(topic, wanted.encode(), wanted.askerFor(reader));
     }
 
     public boolean hasStarted() {

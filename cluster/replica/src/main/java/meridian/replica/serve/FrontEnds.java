@@ -196,7 +196,7 @@ public final class FrontEnds {
         };
     }
 
-    private void replay(Question question) {
+    public void replay(Question question) {
         Replay wanted = Replay.decode(question.body());
         if (channel == null
                 || wanted.key() < 0
@@ -233,6 +233,17 @@ public final class FrontEnds {
                             Replay.answerOutOfReach(question);
                         } else {
                             result.answer(question, 0);
+                        }
+                    }
+
+                    @Override
+                    public void onLikelyGone(long oldestInReach) {
+                        long verdict =
+                                channel == Channel.RESPONSE ? 0 : Replay.doubtfulVerdict(question, oldestInReach);
+                        if (verdict == 0) {
+                            onEnd();
+                        } else {
+                            result.answer(question, verdict);
                         }
                     }
 
