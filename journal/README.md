@@ -415,6 +415,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [786](786-a-quicker-move.md) A quicker move
 - [790](790-telling-a-reader-that-it-is-behind.md) Telling a reader that it is behind
 - [791](791-a-late-roles-output-waits.md) A late role's output waits, and the core does not
+- [801](801-a-secret-in-the-passwords-hashes.md) A secret in the passwords' hashes
+- [802](802-answers-that-depend-on-what-the-venue-cannot-see.md) Answers that depend on what the venue cannot see
 
 ## Bugs
 
@@ -483,6 +485,8 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X40](bugs/X40-closing-orders-are-shed.md) Closing orders are shed beyond capacity
 - [Z9](bugs/Z9-a-halted-book-refused-cancels.md) A halted book refused single cancels
 - [RR1](bugs/RR1-a-private-stream-is-silently-behind.md) An account's WebSocket stream could be behind without limit, and said nothing
+- [BC1](bugs/BC1-a-logon-held-up-in-the-network-resets-its-session.md) A Logon that is held up in the network still resets its session
+- [KD2](bugs/KD2-the-new-column-waited-behind-a-dump.md) The history's new column waited behind a dump, and blocked every reader
 
 ### Fixed
 
@@ -499,7 +503,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [KM3](bugs/KM3-a-corrected-id-is-refused.md) A corrected node ID is refused
 - [KR2](bugs/KR2-a-refused-stop-cancels-its-partner.md) A stop that is refused still cancels its partner
 - [VW5](bugs/VW5-an-auctions-order-has-two-values.md) An order that traded in a perpetual's auction has two values
-- [BC1](bugs/BC1-a-logon-held-up-in-the-network-resets-its-session.md) A Logon that is held up in the network still resets its session
 - [KL2](bugs/KL2-a-second-loss-hides-the-first.md) A second loss hid the first from a recovery program
 - [MG3](bugs/MG3-deleveraging-passed-over-the-first-in-line.md) Deleveraging passed over the account that was first in line
 - [AC1](bugs/AC1-a-revoked-key-passed-auth.md) A revoked key kept its connection for orders, and passed `auth`
@@ -958,3 +961,8 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [UG3](bugs/UG3-the-standbys-relays-were-not-asked.md) `override` and `put-back` did not ask the standby's relays
 - [UG4](bugs/UG4-a-refused-activation-halted-the-old-release.md) An activation of version 5 that was refused halted release 0.4.0
 - [UG5](bugs/UG5-a-restore-dropped-responses-that-the-venue-kept.md) A restore dropped responses that the venue still kept
+- [KD1](bugs/KD1-a-line-passed-over-the-first-in-the-ranking.md) A line for deleveraging passed over the first in the ranking
+- [KF1](bugs/KF1-a-login-passed-for-proof.md) The web server served an old book as new again
+- [KF3](bugs/KF3-a-measuring-firm-was-ended.md) A firm that measured its lag as documented was still ended for lateness
+- [LN1](bugs/LN1-a-tag-with-a-tilde-was-hidden.md) The web API hid every tag that began with a tilde
+- [LN2](bugs/LN2-a-released-stop-left-its-list.md) A released stop ended in another list than the one that had shown it
