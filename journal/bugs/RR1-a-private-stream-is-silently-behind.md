@@ -14,7 +14,7 @@ Nothing compared the stream's venue time with a clock.
 
 ## Fix
 
-The server now does, and closes the stream once it has lost 4 s.
+The server now does, and closes the stream once it has lost 4 s, or 8 s while it changes front ends.
 
 ## Test
 

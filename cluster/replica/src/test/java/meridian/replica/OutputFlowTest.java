@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -20,6 +21,7 @@ import meridian.replica.host.RoleHost;
 import meridian.replica.host.RoleLine;
 import meridian.replica.snapshot.SavedState;
 import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +37,28 @@ class OutputFlowTest {
     @ParameterizedTest
     @ValueSource(ints = {200, 1_000, 1_999})
     void aLateRoleNeitherHoldsTheCoreBackNorLosesAnything(int lateMillis, @TempDir Path directory) throws Exception {
+        afterABurst(directory, RECORDS, (host, line) -> {
+            assertThat(line.ring().overflows()).isTrue();
+            follower.standing().onCertified(RECORDS, true);
+            for (int cycle = 0; cycle < 1_000; cycle++) {
+                host.doWork(MILLISECONDS.toNanos(lateMillis));
+                flow.poll(false);
+            }
+            assertThat(role.openings).isOne();
+            assertThat(role.lastRecord).isEqualTo(RECORDS);
+            assertThat(line.ring().overflows()).isFalse();
+        });
+    }
+
+    @Test
+    void oneThatIsStuckForGoodStopsServingOnceItsOverflowIsFull(@TempDir Path directory) throws Exception {
+        afterABurst(
+                directory,
+                14 * RECORDS,
+                (host, line) -> assertThat(line.isServing()).isFalse());
+    }
+
+    private void afterABurst(Path directory, int records, BiConsumer<RoleHost, RoleLine> then) throws Exception {
         ClusterConfig cluster = new ClusterLayout(directory)
                 .nodes(NodeRole.RELAY, 1)
                 .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY), 1)
@@ -44,7 +68,7 @@ class OutputFlowTest {
                 Network network = node.newNetwork();
                 RoleHost host = new RoleHost(node, NodeRole.GATEWAY, role, network, () -> {})) {
             CoreOutput output = new CoreOutput(8 << 20, false);
-            follower = new Follower(SavedState.empty(output), 1, new Orders(RECORDS), output, proposer -> false);
+            follower = new Follower(SavedState.empty(output), 1, new Orders(records), output, proposer -> false);
             follower.standing().setLive(true);
             RoleLine line = host.attach(follower.standing());
             host.doWork(0);
@@ -52,17 +76,8 @@ class OutputFlowTest {
             flow = new OutputFlow(follower.publishing(), output, List.of(line), () -> {});
             assertThat(runUntilHeldBack())
                     .as("what is applied while no time passes")
-                    .isEqualTo(RECORDS);
-            assertThat(line.ring().overflows()).isTrue();
-
-            follower.standing().onCertified(RECORDS, true);
-            for (int cycle = 0; cycle < 1_000; cycle++) {
-                host.doWork(MILLISECONDS.toNanos(lateMillis));
-                flow.poll(false);
-            }
-            assertThat(role.openings).isOne();
-            assertThat(role.lastRecord).isEqualTo(RECORDS);
-            assertThat(line.ring().overflows()).isFalse();
+                    .isEqualTo(records);
+            then.accept(host, line);
         }
     }
 

@@ -129,6 +129,11 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     }
 
     @Override
+    public void onDisconnected(InetSocketAddress frontEnd, String reason) {
+        age.onMoving();
+    }
+
+    @Override
     public void onFailed(String reason) {
         end(throughSequence == 0 ? Refusal.revokedKey() : Refusal.unavailable(reason));
     }

@@ -7,6 +7,7 @@ final class StreamAge {
     /** A quiet account's progress is reported only every 2 s, and may then be 2 s late. */
     private static final long LATE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+    /** A move to another front end begins those first 2 s afresh. */
     private static final long FIRST_WORD_NANOS = TimeUnit.SECONDS.toNanos(8);
 
     /** The two clocks may part by one in so many. Venue time runs 0.2% slow while it is ahead. */
@@ -15,6 +16,7 @@ final class StreamAge {
     private long heardNanos;
     private long venueNanos;
     private long lostNanos;
+    private boolean awaitsFirstWord = true;
 
     StreamAge(long nowNanos) {
         heardNanos = nowNanos;
@@ -24,10 +26,15 @@ final class StreamAge {
         long elapsedNanos = nowNanos - heardNanos;
         lostNanos = Math.max(0, lostNanos + elapsedNanos - elapsedNanos / DRIFT - (throughVenueNanos - venueNanos));
         venueNanos = throughVenueNanos;
+        awaitsFirstWord = false;
         heardNanos = nowNanos;
     }
 
+    void onMoving() {
+        awaitsFirstWord = true;
+    }
+
     boolean isLate(long nowNanos) {
-        return lostNanos + (nowNanos - heardNanos) > (venueNanos == 0 ? FIRST_WORD_NANOS : LATE_NANOS);
+        return lostNanos + (nowNanos - heardNanos) > (awaitsFirstWord ? FIRST_WORD_NANOS : LATE_NANOS);
     }
 }

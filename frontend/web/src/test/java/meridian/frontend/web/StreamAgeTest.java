@@ -33,6 +33,18 @@ class StreamAgeTest {
         }
     }
 
+    @Test
+    void norBecauseItMoves() {
+        age.onProgress(VENUE_NANOS, 0);
+        age.onMoving();
+        long movedNanos = MILLISECONDS.toNanos(5_000);
+        assertThat(age.isLate(movedNanos)).isFalse();
+
+        age.onProgress(VENUE_NANOS + movedNanos, movedNanos);
+        assertThat(age.isLate(movedNanos)).isFalse();
+        assertThat(age.isLate(2 * movedNanos)).isTrue();
+    }
+
     private long lagMillisWhenEnded() {
         long millis = 0;
         for (; millis < 600_000 && !age.isLate(MILLISECONDS.toNanos(millis)); millis += 100) {
