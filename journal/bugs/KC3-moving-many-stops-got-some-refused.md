@@ -18,7 +18,7 @@ Each request's checks now begin when it arrives, and only its sending waits its 
 
 ## Test
 
-`OrderLookUpsTest` checks the sharing. It came with its class, so it was not seen to fail. The burst itself depends on speed, and was run only on real processes.
+`OrderLookUpsTest` checks the sharing, and fails without it. The burst itself depends on speed, and was run only on real processes.
 
 ## Cost
 
