@@ -313,6 +313,21 @@ class StopsTest {
     }
 
     @Test
+    void aCancelJustBeforeARefusalIsForTheStopBeforeIt() {
+        alice.sells(10).reduceOnly().at(110);
+        alice.sells(1).stop(99).at(105);
+        alice.sells(10).reduceOnly().stop(98).at(50);
+
+        send.index(PERPETUAL, 98);
+
+        alice.hears(
+                "triggered #3: 1 at 105, refusal 0",
+                "cancelled #2: 10 ReduceOnly",
+                "triggered #4: 10 at 50, refusal " + RejectReason.OutsidePriceBand.value(),
+                "cancelled #4: 10 TriggerRefused");
+    }
+
+    @Test
     @ExpectedToFail(value = "X35: colluders trade as strangers do", withExceptions = AssertionError.class)
     void aWashTradeSetsOffNoStop() {
         alice.sells(10).reduceOnly().stop(98).byLastTrade().atMarket();
@@ -364,6 +379,31 @@ class StopsTest {
 
         send.index(PERPETUAL, 97);
         exchange.expectAsks(PERPETUAL, level(2, 97), level(5, 98));
+    }
+
+    @Test
+    void soDoesATakeProfitThatHasBeenReleased() throws IOException {
+        alice.sells(5).reduceOnly().stop(99).at(102);
+        alice.sells(5).reduceOnly().stop(98).at(98);
+        send.index(PERPETUAL, 99);
+        alice.sells(1).reduceOnly().takeProfit(100).at(101);
+        send.index(PERPETUAL, 100);
+        exchange.goOnBesideACopy();
+
+        send.index(PERPETUAL, 98);
+
+        exchange.expectAsks(PERPETUAL, level(5, 98), level(5, 102));
+    }
+
+    @Test
+    void aNewOrderAlsoTrimsAStopLossLast() {
+        alice.sells(9).reduceOnly().stop(99).at(102);
+        send.index(PERPETUAL, 99);
+        alice.sells(1).reduceOnly().at(101);
+
+        alice.sells(1).at(105);
+
+        exchange.expectAsks(PERPETUAL, level(9, 102), level(1, 105));
     }
 
     @Test
