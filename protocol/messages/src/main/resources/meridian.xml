@@ -712,6 +712,7 @@
     <field name="toldOfLoss" id="5" type="Flag" sinceVersion="5"/>
     <field name="heardOfLoss" id="6" type="Flag" sinceVersion="5"/>
     <field name="program" id="7" type="int32" sinceVersion="5"/>
+    <field name="engineTime" id="8" type="int64" sinceVersion="5"/>
   </sbe:message>
   <sbe:message name="NodeAction" id="67">
     <field name="requestedAt" id="1" type="int64"/>

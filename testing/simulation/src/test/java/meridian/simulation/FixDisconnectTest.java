@@ -14,14 +14,23 @@ import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import quickfix.SystemTime;
+import quickfix.field.BeginSeqNo;
+import quickfix.field.BusinessRejectReason;
 import quickfix.field.ClOrdID;
+import quickfix.field.EndSeqNo;
 import quickfix.field.MassCancelRequestType;
+import quickfix.field.RefMsgType;
+import quickfix.field.RefSeqNum;
+import quickfix.field.TestReqID;
 import quickfix.field.TimeInForce;
 import quickfix.field.TransactTime;
+import quickfix.fix44.BusinessMessageReject;
 import quickfix.fix44.NewOrderSingle;
 import quickfix.fix44.OrderMassCancelRequest;
+import quickfix.fix44.ResendRequest;
+import quickfix.fix44.TestRequest;
 
 /** What becomes of a resting order when its FIX connection ends. */
 class FixDisconnectTest {
@@ -57,8 +66,8 @@ class FixDisconnectTest {
 
     /** With its clock behind, its Logon is answered before the core has accepted it. */
     @ParameterizedTest
-    @ValueSource(longs = {0, 60_000})
-    void evenIfItHasOnlyJustLoggedOn(long clockBehindMillis) throws Exception {
+    @CsvSource({"0, false", "60000, false", "60000, true"})
+    void evenIfItHasOnlyJustLoggedOn(long clockBehindMillis, boolean saysMoreFirst) throws Exception {
         setCancelOnDisconnect(Flag.No);
         long withIt;
         try (StockTrader trader = new StockTrader(venue, SESSION)) {
@@ -68,7 +77,17 @@ class FixDisconnectTest {
         try (StockTrader killSwitch = new StockTrader(venue, SESSION, 1)) {
             killSwitch.isDone = true;
             killSwitch.clockBehindMillis = clockBehindMillis;
-            killSwitch.atLogon = () -> cancelAllAndHangUp(killSwitch);
+            killSwitch.atLogon = () -> {
+                if (saysMoreFirst) {
+                    killSwitch.submit(new TestRequest(new TestReqID("first")));
+                    killSwitch.submit(new ResendRequest(new BeginSeqNo(1), new EndSeqNo(0)));
+                    BusinessMessageReject reject =
+                            new BusinessMessageReject(new RefMsgType("8"), new BusinessRejectReason(0));
+                    reject.set(new RefSeqNum(1));
+                    killSwitch.submit(reject);
+                }
+                cancelAllAndHangUp(killSwitch);
+            };
             venue.scheduler.runFor(SECONDS.toNanos(3));
 
             assertThat(openOrders()).isEqualTo(withIt - 1);

@@ -206,7 +206,11 @@ public final class ClearingFirms {
         if (!find(resume.sessionId())) {
             return;
         }
-        if (resume.toldOfLoss() == Flag.Yes) {
+        if (resume.engineTime() > 0) {
+            if (resume.expected() == session.logon()) {
+                state.fixOrigins.lowerLag(session.id(), millisSince(resume.engineTime()));
+            }
+        } else if (resume.toldOfLoss() == Flag.Yes) {
             onToldOfLoss(resume.program());
         } else if (resume.logon() == session.logon()) {
             if (resume.heardOfLoss() == Flag.Yes) {

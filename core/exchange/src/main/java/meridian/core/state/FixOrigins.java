@@ -77,6 +77,17 @@ public final class FixOrigins extends DenseTable {
         write(session, OVERTAKEN_LAG, 0);
     }
 
+    /** The time that a Logon took is no part of its clock's error, and would hide a later step. */
+    public void lowerLag(int session, long lagMillis) {
+        long lastLag = read(session, LOGON_LAG);
+        if (logonSentMillis(session) > 0 && lagMillis < lastLag) {
+            write(session, LOGON_LAG, lagMillis);
+            if (setBackBefore(session) != 0) {
+                setBack(session, setBackMillis(session) + lagMillis - lastLag, setBackBefore(session));
+            }
+        }
+    }
+
     /** Messages with a lower MsgSeqNum may be older than they say, by {@link #setBackMillis}. */
     public long setBackBefore(int session) {
         return read(session, SET_BACK_BEFORE);

@@ -256,6 +256,11 @@ public final class Clearing extends FrontEnd {
         return lastToken;
     }
 
+    /** Older rules ignore this record, because its {@code logon} is 0. */
+    void onEngineTime(Engine engine, long answer, long epochMilli) {
+        submit(engine, beginResume(engine, 0).expected(answer).engineTime(epochMilli));
+    }
+
     RequestRoom requestRoom() {
         return requestRoom;
     }
@@ -298,7 +303,7 @@ public final class Clearing extends FrontEnd {
         return new UnsafeBuffer(writer.finish(), writer.offset(), writer.length());
     }
 
-    private boolean hasRoomInSequence() {
+    boolean hasRoomInSequence() {
         return ingress.pendingBytes() <= MAX_UNCOMMITTED_BYTES;
     }
 
@@ -314,7 +319,8 @@ public final class Clearing extends FrontEnd {
                 .expected(0)
                 .toldOfLoss(Flag.No)
                 .heardOfLoss(Flag.No)
-                .program(0);
+                .program(0)
+                .engineTime(0);
     }
 
     private void submit(Engine engine, MessageEncoderFlyweight message) {

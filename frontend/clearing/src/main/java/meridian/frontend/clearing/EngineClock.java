@@ -25,6 +25,7 @@ final class EngineClock {
     private static final int QUICK_TESTS = 3;
 
     private static final long TEST_INTERVAL_NANOS = SECONDS.toNanos(5);
+    private static final long CORRECTION_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
 
     /** Within the time for which the venue remembers the ClOrdID of an order that has ended. */
     private static final long REMEMBERED_MILLIS = MINUTES.toMillis(1);
@@ -51,6 +52,16 @@ final class EngineClock {
 
     private long loggedOnNanos;
 
+    private final long logonEpochMilli;
+
+    /** By how much the promptest message has come sooner than the Logon did. */
+    private long gainMillis;
+
+    /** How much of the Logon's delay the core has been told of. */
+    private long correctedMillis;
+
+    private long correctedNanos;
+
     /**
      * A Logon may have been held up for any time, so it says nothing by itself. But if it is about right by this machine's wall clock,
      * then so is the engine's.
@@ -63,6 +74,8 @@ final class EngineClock {
         this.cameNanos = cameNanos;
         truncationMillis = logonEpochMilli % 1_000 == 0 ? 999 : 0;
         loggedOnNanos = cameNanos;
+        this.logonEpochMilli = logonEpochMilli;
+        correctedNanos = cameNanos - CORRECTION_INTERVAL_NANOS;
     }
 
     /** The Logon had not been answered by then. */
@@ -86,6 +99,19 @@ final class EngineClock {
         long apartMillis = NANOSECONDS.toMillis(nowNanos) - sentMilli;
         localMinusEngineMillis = Math.min(localMinusEngineMillis, apartMillis);
         delayMillis = apartMillis - localMinusEngineMillis;
+        gainMillis = Math.max(gainMillis, NANOSECONDS.toMillis(cameNanos) - logonEpochMilli - apartMillis);
+    }
+
+    /** The core has taken the Logon's delay for an error of the clock. If it is to be put right now, this is the engine's time, and else 0. */
+    long takeCorrection(long nowNanos) {
+        long logonDelayMillis = gainMillis + NANOSECONDS.toMillis(loggedOnNanos - cameNanos);
+        if (logonDelayMillis - correctedMillis <= DOUBT_MILLIS
+                || nowNanos - correctedNanos < CORRECTION_INTERVAL_NANOS) {
+            return 0;
+        }
+        correctedMillis = logonDelayMillis;
+        correctedNanos = nowNanos;
+        return logonEpochMilli + gainMillis + NANOSECONDS.toMillis(nowNanos - cameNanos);
     }
 
     /** The TestRequest that is due, or null. */

@@ -166,7 +166,7 @@ final class FixConnection extends ClientConnection {
     protected void onClosed() {
         giveBackPlace();
         if (probation != null && probation.isPassed() && session instanceof TradingSession trader) {
-            trader.stopOnceDecided(() -> probation.replayRequests(sessionLayer::onMessage));
+            trader.stopOnceDecided(() -> probation.replay(sessionLayer::onMessage));
         } else if (session != null) {
             session.stop();
         }

@@ -47,15 +47,10 @@ final class Probation {
         return new UnsafeBuffer(kept, 0, keptBytes);
     }
 
-    /** For an engine that has hung up. Its heartbeats are needed only for their numbers. */
-    void replayRequests(Consumer<FixMessage> handler) {
-        Consumer<FixMessage> filter = message -> {
-            if (message.type() == Fix.HEARTBEAT || isRequest(message)) {
-                handler.accept(message);
-            }
-        };
+    /** For an engine that has hung up. */
+    void replay(Consumer<FixMessage> handler) {
         try {
-            new FixReader(filter, garbled -> {}).read(kept, 0, keptBytes);
+            new FixReader(handler, garbled -> {}).read(kept, 0, keptBytes);
         } catch (FixFormatException e) {
             // This would have ended the connection, so nothing after it counts.
         }
@@ -66,10 +61,6 @@ final class Probation {
         boolean answersTest = message.type() == Fix.HEARTBEAT
                 && message.has(Tag.TEST_REQ_ID)
                 && message.text(Tag.TEST_REQ_ID).equals(TEST_ID);
-        isPassed |= answersTest || isRequest(message);
-    }
-
-    private static boolean isRequest(FixMessage message) {
-        return TraderRequest.kindOf(message) != FixRequestKind.None;
+        isPassed |= answersTest || TraderRequest.kindOf(message) != FixRequestKind.None;
     }
 }

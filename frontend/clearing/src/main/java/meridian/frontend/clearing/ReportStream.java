@@ -174,7 +174,7 @@ final class ReportStream {
 
     /** Returns whether a report is to be repeated for it. One that an engine cannot take at any time is repeated only once. */
     boolean onRejected(long msgSeqNum, boolean forItsTime) {
-        if (!isOfStream(msgSeqNum) || logon.lifelong()) {
+        if (!started() || !isOfStream(msgSeqNum) || logon.lifelong()) {
             return false;
         }
         long original = repeats.original(era.base() + msgSeqNum);

@@ -134,6 +134,10 @@ final class TradingSession extends SequencedSession {
             if (test != null) {
                 reports.enqueue(test);
             }
+            long engineEpochMilli = clearing.hasRoomInSequence() ? engineClock.takeCorrection(nowNanos) : 0;
+            if (engineEpochMilli > 0) {
+                clearing.onEngineTime(engine, reports.answer().number(), engineEpochMilli);
+            }
             watchNumbers(nowNanos);
         } else if (connection.probation() == null) {
             engineClock.notLoggedOnAt(nowNanos);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import meridian.protocol.fix.Fix;
+import meridian.protocol.fix.Tag;
 import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,23 @@ class ClockSetBackTest extends DropCopyScene {
 
         assertThat(logonAnswersOf(TRADER).map(ClearingLogonAnsweredDecoder::setBackBefore))
                 .containsExactly(0L, 3L, 3L);
+    }
+
+    @Test
+    void aSlowLogonDoesNotHideALaterStep() {
+        firmsClockErrorNanos = -SECONDS.toNanos(3); // As if it had been so long on its way.
+        Firm trader = new Firm(TRADER, PASSWORD, logon -> logon.character(Tag.RESET_SEQ_NUM_FLAG, 'Y'));
+        venue.runUntil("the answer", () -> !trader.heard.isEmpty());
+        firmsClockErrorNanos = 0;
+        trader.send(Fix.HEARTBEAT, heartbeat -> {});
+        venue.run(100);
+        trader.link.close();
+        venue.run(5_000);
+        firmsClockErrorNanos = -SECONDS.toNanos(4);
+
+        logOnAndHangUp(4);
+
+        assertThat(setBackMillisOfEachLogon().get(2)).isBetween(3_750L, 4_250L);
     }
 
     private void logOnAndHangUp(long msgSeqNum) {

@@ -86,6 +86,7 @@ final class ClearingFirms {
                         .toldOfLoss(world.newestVersion() >= 5 ? dice.flag(dice.oneIn(6)) : Flag.No)
                         .heardOfLoss(world.newestVersion() >= 5 ? dice.flag(dice.oneIn(6)) : Flag.No)
                         .program(world.newestVersion() >= 5 ? dice.between(0, 12) : 0)
+                        .engineTime(world.newestVersion() >= 5 && tape.sequence % 5 == 0 ? tape.sequence % 9_001 : 0)
                         .expected(dice.spoil((dice.oneIn(2) ? earlier : logon) + dice.between(-1, 2))));
             }
         }

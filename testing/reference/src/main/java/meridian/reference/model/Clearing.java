@@ -93,6 +93,14 @@ final class Clearing {
 
     void resume(ClearingResumeDecoder resume) {
         Session session = withReports(resume.sessionId());
+        if (resume.engineTime() > 0) {
+            long lag = venue.nowNanos / 1_000_000 - resume.engineTime();
+            if (resume.expected() == session.logon && lag < session.logonLag) {
+                session.setBack = within32Bits(session.setBack - (session.logonLag - lag));
+                session.logonLag = lag;
+            }
+            return;
+        }
         if (resume.toldOfLoss() == Flag.Yes) {
             tell(session);
             return;
@@ -269,8 +277,12 @@ final class Clearing {
             session.setBack += step;
         }
         session.setBackBefore = Math.min(session.setBackBefore, Integer.MAX_VALUE);
-        session.setBack = Math.min(Math.max(session.setBack, Integer.MIN_VALUE), Integer.MAX_VALUE);
+        session.setBack = within32Bits(session.setBack);
         session.logonLag = lag;
+    }
+
+    private static long within32Bits(long value) {
+        return Math.min(Math.max(value, Integer.MIN_VALUE), Integer.MAX_VALUE);
     }
 
     private Session withReports(int id) {
