@@ -34,5 +34,18 @@ The third row was 3,940 until a flood also had to be a quarter more than came in
 
 **Wrong guess.** At first a sample without answers ended the flood. The windows then grew back too soon, probably because a desk's answers come in clumps, and waits reached 2.4 s. Such a sample now goes on until an answer comes.
 
-**Not built.** One record for a range of expired IDs. It would change numbering, the core and every checker. In these scenes, where records are the limit, it would look like a cure.
-But [184](184-shedding-without-folds.md) puts its gain on real processes at 6% at most, because each ID still needs its own response.
+## Clients that keep no window
+
+No window reaches these ([O7](bugs/O7-waits-had-no-bound.md), [X38](bugs/X38-the-backlog-after-an-outage-is-late.md)). One record could reject a run of a session's expired or shed orders, and the cancels of those.
+We modelled that in the stepped sequence (`folds.patch`), where an ID within a run costs a part of a record. These are the worst waits in ms, from the end of any outage.
+
+| An ID costs | 25 s down, at 15% of capacity | 120 s down, at 15% | 4 s down, at 90% | No outage, at 150% |
+|---|---|---|---|---|
+| A record, as today | 4,314 | Over 10,000 | Over 10,000 | 6,889 |
+| A half | 2,259 | Over 10,000 | 5,880 | 982 |
+| An eighth | 868 | 3,585 | 2,469 | 931 |
+| Nothing | 484 | 1,359 | 1,610 | 935 |
+
+So where records are the limit, folds would mend a lasting overload. They bound the wait after an outage only if an ID is free, and it is not: each is still read, and gets a response of its own.
+[184](184-shedding-without-folds.md) reckons their gain on real processes at 6% at most. They would also change numbering, the core and every checker, so they are not built.
+A profile of a real venue that works off such a backlog would show whether that reckoning holds there. We have not made one.

@@ -27,7 +27,7 @@ That the two earlier failures had these causes is inferred from their figures, w
 
 ## Fix
 
-None here. Neither fix has been found at fault, and the backlog is O7's to bound. Nothing bounds a handover on processors that are that short.
+None here. Neither fix has been found at fault, and the backlog is O7's to bound. The mend of [P22](P22-late-at-the-start-of-a-flood.md) bounds it for clients that keep windows, but not on processors that are starved: there the library's sessions still waited 2.6 s without a fault. Nothing bounds a handover on processors that are that short.
 
 ## Test
 

@@ -69,5 +69,6 @@ This holds for the protocol as it is. One response for a whole range of IDs woul
 
 ## Still open
 
+A client that ignores the number in `overloaded` can be late in a flood of over four times capacity ([P22](P22-late-at-the-start-of-a-flood.md)).
 In a long overload or after a long outage, a session that kept no window, or that cancelled very many orders one by one, can itself wait over 2 s, which no venue can prevent: `BoundedWaitTest.evenThoseOfClientsWhoKeepNoWindow`
 and `BoundedWaitTest.evenThatOfClientsWhoKeepNoWindow`. The library also refuses some orders that could have had an outcome in time, when an election meets a burst of over 10,000 requests at a desk that has been idle.

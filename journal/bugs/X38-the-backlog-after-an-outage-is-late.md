@@ -21,7 +21,7 @@ So the wait is the backlog divided by the capacity that new requests leave. We d
 ## Fix
 
 There is none. [Journal 775](../775-what-the-venue-owes.md) tried credit that the desks grant. It cannot reach these clients: they number their requests while no desk is running, and a client that ignores the window would ignore credit too.
-Reading less of the backlog only moves the wait into the client's socket.
+Reading less of the backlog only moves the wait into the client's socket. [Journal 785](../785-a-window-that-follows-the-debt.md#clients-that-keep-no-window) models one record for many rejections, which would only lengthen the outage that is borne.
 
 ## Test
 
