@@ -14,6 +14,7 @@ import meridian.protocol.sbe.Flag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logons that are checked against an old state, or sequenced long after they were checked (AC4, CL3). */
 class LateLogonTest extends DropCopyScene {
@@ -70,6 +71,21 @@ class LateLogonTest extends DropCopyScene {
             abandoned.link.close();
         }
         venue.run(100);
+
+        assertThat(logonsAccepted()).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(value = "BC1: its SendingTime is the later one", withExceptions = AssertionError.class)
+    void norDoesOneFromBeforeAClockWasSetBack() {
+        venue.stepVenueTimeToo();
+        firmsTarget = Fix.ORDERS;
+        long sentNanos = venue.epochNanos();
+        venue.run(2_000);
+        resetSentAt(venue.epochNanos() - SECONDS.toNanos(3));
+        venue.run(1_000);
+
+        resetSentAt(sentNanos).link.close();
 
         assertThat(logonsAccepted()).isOne();
     }
