@@ -966,3 +966,5 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [KF3](bugs/KF3-a-measuring-firm-was-ended.md) A firm that measured its lag as documented was still ended for lateness
 - [LN1](bugs/LN1-a-tag-with-a-tilde-was-hidden.md) The web API hid every tag that began with a tilde
 - [LN2](bugs/LN2-a-released-stop-left-its-list.md) A released stop ended in another list than the one that had shown it
+- [KF2](bugs/KF2-a-kill-switch-on-probation-was-ignored.md) A kill switch on probation was answered, and cancelled nothing
+- [KF4](bugs/KF4-a-slow-logon-hid-a-clock-set-back.md) A slow Logon hid a later step of the clock
