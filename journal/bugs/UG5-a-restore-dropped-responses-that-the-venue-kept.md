@@ -18,7 +18,7 @@ It also restores the unbroken run of older output, newest first, up to the origi
 
 ## Test
 
-`BackupTest.aVenueWhoseFirstRecordsHaveExpiredIsBackedUpFromASnapshot`.
+`BackupTest.responsesThatWereKeptBeyondTheRetentionPeriodAreRestored`.
 
 ## Cost
 

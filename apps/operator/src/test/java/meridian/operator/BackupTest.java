@@ -170,16 +170,35 @@ class BackupTest extends BackupScene {
         assertThat(Long.valueOf(found("records from (\\d+)", succeed("backup --to " + place))))
                 .isGreaterThan(beyond);
         String hash = hashAt(last);
-        List<Response> expiredButKept = responsesOf(ExampleVenue.BOB, beyond);
         Shell.succeed(home.resolve("copy"), "restore --from " + place);
         startRestored(home.resolve("copy"));
 
         assertThat(hashAt(last)).isEqualTo(hash);
-        assertThat(responsesOf(ExampleVenue.BOB, beyond)).isNotEmpty().isEqualTo(expiredButKept);
         deposit(1);
         assertThat(refusal(cluster.directory(), "backup --to " + place)).contains("a place of its own");
         awaitHistory();
         assertThat(succeed("reconcile")).contains("no difference");
+    }
+
+    @Test
+    void responsesThatWereKeptBeyondTheRetentionPeriodAreRestored() throws IOException {
+        create(layout().set(Setting.INITIAL_RETENTION_S, 1)
+                .set(Setting.RETAIN_MESSAGES, 0)
+                .set(Setting.SEGMENT_MB, 1));
+        form();
+        long first = Long.parseLong(found("sequence (\\d+)", succeed("snapshot")));
+        Await.until("records to expire", PATIENCE, () -> {
+            deposit(2_000);
+            succeed("snapshot");
+            return Await.unless(status("relay-1").number("stream_oldest") > first, "they are still kept");
+        });
+        succeed("backup --to " + home.resolve("backup"));
+        List<Response> kept = responsesOf(ExampleVenue.BOB, first);
+
+        Shell.succeed(home.resolve("copy"), "restore --from " + home.resolve("backup"));
+        startRestored(home.resolve("copy"));
+
+        assertThat(responsesOf(ExampleVenue.BOB, first)).isNotEmpty().isEqualTo(kept);
     }
 
     /** The venue had released that history for the sake of a snapshot that the backup has passed over. */
