@@ -36,6 +36,7 @@ public final class AccountFollower extends SoupReplicaConnection {
     private long numberInSession;
     private long nextNumber;
     private long timeline;
+    private long throughVenueNanos;
 
     public AccountFollower(
             ClientNetwork network,
@@ -46,6 +47,11 @@ public final class AccountFollower extends SoupReplicaConnection {
             Listener listener) {
         super(network, clock, gateways, sessionId, password, listener);
         this.listener = listener;
+    }
+
+    /** The venue time of the record that its listener was last told of. */
+    public long throughVenueNanos() {
+        return throughVenueNanos;
     }
 
     @Override
@@ -88,6 +94,7 @@ public final class AccountFollower extends SoupReplicaConnection {
             List<Sent> finished = unfinished;
             unfinished = new ArrayList<>();
             nextNumber = through.number() + 1;
+            throughVenueNanos = through.time();
             listener.onResponses(finished, through.sequence());
         }
     }
