@@ -31,6 +31,8 @@ import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
 import meridian.sequencer.rejoin.StreamEnds;
+import meridian.sequencer.standby.AbandonedPromotion;
+import meridian.sequencer.standby.OtherSitesRelays;
 import meridian.sequencer.standby.Standby;
 import meridian.sequencer.standby.Supersession;
 import meridian.stream.block.HistoryEnd;
@@ -68,6 +70,8 @@ public final class Consensus implements Duty {
     private final Intake intake;
     private final Standby standby;
     private final Supersession supersession;
+    private final OtherSitesRelays otherSitesRelays;
+    private final AbandonedPromotion abandonedPromotion;
     private final Readiness readiness;
     private final Overrides overrides;
     private final boolean hasStandby;
@@ -115,6 +119,8 @@ public final class Consensus implements Duty {
         relays = new RelayCheck(node, network, applier);
         standby = new Standby(node, raft, guard, applier);
         supersession = new Supersession(node, raft, applier);
+        otherSitesRelays = new OtherSitesRelays(node, network);
+        abandonedPromotion = new AbandonedPromotion(node);
         readiness = new Readiness(
                 node, raft, guard, survey, watch, leadership, backlog, applier, peers.forks(), relays, continuity);
         overrides = new Overrides(
@@ -222,7 +228,7 @@ public final class Consensus implements Duty {
                 reviewLeadership(ratis, nowNanos);
             }
             if (hasStandby) {
-                reviewSites(own, nowNanos);
+                reviewSites(ratis, own, nowNanos);
             }
             quiet = isQuiet(own);
             surveyedIndex = own.last().index();
@@ -237,9 +243,23 @@ public final class Consensus implements Duty {
                 && !ratis.hasInputAfter(base.position().index());
     }
 
-    private void reviewSites(Report own, long nowNanos) {
+    /** The stream is asked first, since the log may have to read its disk. */
+    private boolean hasOnlyAPromotion(RatisServer ratis) {
+        return applier.timelines().beginsAfter(applier.sequence()) && awaitsPromotedTimeline(ratis);
+    }
+
+    private void reviewSites(RatisServer ratis, Report own, long nowNanos) {
         peers.forks().successor().ifPresent(supersession::onSuccessor);
         List<Report> heard = new ArrayList<>(survey.reportsSince(nowNanos - FRESH_NANOS));
+        if (heard.stream().allMatch(peer -> node.site().node(peer.id()).isPresent())) {
+            otherSitesRelays.ask(nowNanos).forEach(peers.forks()::onOtherSitesRelay);
+        } else {
+            otherSitesRelays.hangUp();
+        }
+        if (abandonedPromotion.isCertain(
+                own, hasOnlyAPromotion(ratis), heard, peers.forks().otherSitesForkedEnd(), nowNanos)) {
+            supersession.onPromotionAbandoned();
+        }
         heard.add(own);
         standby.review(heard, nowNanos);
     }

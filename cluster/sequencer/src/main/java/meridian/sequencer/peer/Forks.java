@@ -20,6 +20,7 @@ public final class Forks {
     private final List<Peer> peers;
     private final List<Peer> otherSite;
     private volatile List<Integer> voters = List.of();
+    private volatile Timelines committedAtOtherSite = Timelines.NONE;
     private volatile boolean mayBeOutnumbered = true;
 
     /** @param peers those of this member's own site */
@@ -52,7 +53,25 @@ public final class Forks {
                         > own.promotions() - (mayHaveLost && theirs.forksFrom(roll.history()) ? 1 : 0))
                 .filter(theirs -> !own.isEmpty() && isDecided(theirs))
                 .map(HistoryEnd::timelines)
-                .findFirst();
+                .findFirst()
+                .or(() -> Optional.of(committedAtOtherSite)
+                        .filter(theirs -> !own.isEmpty() && theirs.promotions() > own.promotions()));
+    }
+
+    /** A relay knows only of promotions that have begun. For the consensus thread only. */
+    public void onOtherSitesRelay(HistoryEnd end) {
+        if (end.timelines().promotions() > committedAtOtherSite.promotions()) {
+            committedAtOtherSite = end.timelines();
+        }
+    }
+
+    /** How far the other site has come on a history that has parted from this member's, or 0. */
+    public long otherSitesForkedEnd() {
+        return otherSite.stream()
+                .filter(Peer::hasAnotherHistory)
+                .mapToLong(peer -> peer.history().sequence())
+                .max()
+                .orElse(0);
     }
 
     /** A promotion that was interrupted may have reached only a minority, and the old site may rightly have gone on. */

@@ -48,6 +48,7 @@ public final class Standby {
     private volatile boolean hearsLeader;
     private volatile long leaderHeardNanos;
     private volatile boolean standsBy;
+    private volatile boolean outranksLeader;
     private volatile long heldUntilNanos;
 
     /** The log that takes no input until then. A promotion opens another. */
@@ -122,6 +123,10 @@ public final class Standby {
             return;
         }
         leaderHeardNanos = nowNanos;
+        outranksLeader = heard.stream()
+                .anyMatch(report -> report.id() == node.config().id()
+                        && AbandonedPromotion.isOfALaterPromotion(
+                                report.term(), leader.get().term()));
         Membership members = leader.get().membership();
         boolean ledFromHere = node.site().node(leader.get().id()).isPresent();
         if (ledFromHere && !siteIsTheVenue) {
@@ -165,6 +170,9 @@ public final class Standby {
     public Optional<String> whyNotReady() {
         if (node.clock().nanoTime() - leaderHeardNanos >= LEADERLESS_NANOS) {
             return Optional.of("it stands by, and hears no leader");
+        } else if (outranksLeader) {
+            return Optional.of(
+                    "a promotion of its site was never finished. It gives that up once all its site's sequencers answer");
         }
         return whyTooEarly()
                 .or(() -> numbers.isFollowing() && trouble.isEmpty()

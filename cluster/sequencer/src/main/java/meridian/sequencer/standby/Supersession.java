@@ -74,7 +74,7 @@ public final class Supersession {
                 .event(
                         "superseded",
                         0,
-                        "it starts empty, since the other site was promoted. Its files are in " + aside);
+                        "it starts empty, since the other site is the venue. Its files are in " + aside);
     }
 
     /** For the consensus thread, at each survey from when it has heard of the successor. */
@@ -86,6 +86,25 @@ public final class Supersession {
         }
     }
 
+    /** For the consensus thread. It has no record that anybody could lose. */
+    public void onPromotionAbandoned() {
+        if (!underWay) {
+            underWay = true;
+            node.background()
+                    .execute(() -> haltToStartEmpty(
+                            "a promotion of its site was never finished, and the other site trades on"));
+        }
+    }
+
+    private void haltToStartEmpty(String why) {
+        try {
+            SharedDisk.replace(directory.resolve(MARK), new byte[0]);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        node.halt(why + ". Start it again, and it will stand by");
+    }
+
     private void end(RatisServer log, Timelines successor) {
         long firstLost = successor.partsFromAt(applier.timelines());
         Path lost = directory
@@ -93,10 +112,8 @@ public final class Supersession {
                 .resolve(Timelines.nameOf(applier.timelines().idAt(firstLost)));
         try {
             if (writeOut(log, firstLost, lost)) {
-                SharedDisk.replace(directory.resolve(MARK), new byte[0]);
-                node.halt("the other site has been promoted, and is in " + successor
-                        + ". Whatever this sequencer had from there on is in " + lost
-                        + ". Start it again, and it will stand by");
+                haltToStartEmpty("the other site has been promoted, and is in " + successor
+                        + ". Whatever this sequencer had from there on is in " + lost);
             } else {
                 underWay = false;
             }
