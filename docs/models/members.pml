@@ -4,8 +4,6 @@
  * A change is two entries: a joint one, which needs majorities of both the old voters and the new, and once that is
  * committed one with the new alone. A leader's first entry names only the new voters of its log, whether or not the joint
  * entry is committed. Every entry here names voters, and stands for the orders that follow it too. Disks forget nothing.
- * A newcomer is sent entries whether or not they are committed. It may have surveyed a leader first, and then has that leader's
- * last entry for its floor (rejoin.pml): it votes for no shorter log, and does not stand until its own has got there.
  *
  * Safety: no term has two leaders, and no committed entry is replaced. Progress: in every state, any set of members that is a
  * majority of the voters now in question can elect one of them.
@@ -45,7 +43,6 @@
 short logs[N * LENGTH];
 byte size[N] = 1;
 byte term[N] = 1;
-byte floors[N];
 bool leads[N];
 bool settled[N];        /* a leader has committed all of its log */
 
@@ -59,7 +56,7 @@ hidden int a, b, c, holders, living, electable;
 #ifdef KNOWN_CANDIDATES
 #define WOULD_VOTE(j, i) (RANK(j) <= RANK(i) && IN(NEW(LAST(j)), i))
 #else
-#define WOULD_VOTE(j, i) (floors[j] <= RANK(i) && (RANK(j) < RANK(i) || (RANK(j) == RANK(i) && IN(NEW(LAST(j)), i))))
+#define WOULD_VOTE(j, i) (RANK(j) < RANK(i) || (RANK(j) == RANK(i) && IN(NEW(LAST(j)), i)))
 #endif
 
 #ifdef ANY_CHANGE
@@ -88,7 +85,7 @@ inline checkProgress() {
         for (a : 0 .. N - 1) {
             holders = 0;
             for (c : 0 .. N - 1) { holders = holders | (IN(living, c) && WOULD_VOTE(c, a) -> BIT(c) : 0) }
-            electable = electable || (IN(living, a) && IN(NEW(LAST(a)), a) && IN(holders, a) && QUORUM(holders, LAST(a)))
+            electable = electable || (IN(living, a) && IN(NEW(LAST(a)), a) && QUORUM(holders, LAST(a)))
         }
         assert(electable)
     }
@@ -114,12 +111,12 @@ inline elect(i, voters, t) {
     fi
 }
 
-/* One entry at a time. Somebody who is no member gets only what is committed, unless it is a newcomer. */
+/* One entry at a time. Somebody who is no member gets only what is committed, as a newcomer that is catching up. */
 inline append(i, j) {
     c = 0;
     do :: c < size[i] && HOLDS(j, i, c) -> c++ :: else -> break od;
     b = leads[i] && j != i && term[j] <= term[i] && c < size[i];
-    b = b && (IN(NEW(LAST(i)) | OLD(LAST(i)), j) || c < committed || (floors[j] > 0 && !IN(OLD(history[committed - 1]) | NEW(history[committed - 1]), j)));
+    b = b && (IN(NEW(LAST(i)) | OLD(LAST(i)), j) || c < committed);
 #ifndef NO_HOLDING_BACK
     if
     :: b && IN(OLD(LAST(i)), j) && !IN(NEW(LAST(i)), j) && c == size[i] - 1 ->
@@ -134,13 +131,6 @@ inline append(i, j) {
         size[j] = c;
         write(j, AT(i, c));
         checkProgress()
-    :: else
-    fi
-}
-
-inline survey(i, j) {
-    if
-    :: size[j] == 1 && floors[j] == 0 && !IN(NEW(LAST(i)), j) && !IN(NEW(history[0]), j) -> floors[j] = RANK(i); checkProgress()
     :: else
     fi
 }
@@ -183,7 +173,6 @@ init {
         if
         :: select (other : 7 .. EVERYBODY); select (t : 2 .. TERMS); skip; d_step { elect(i, other, t) }
         :: leads[i] -> select (other : 0 .. N - 1); skip; d_step { append(i, other) }
-        :: leads[i] -> select (other : 0 .. N - 1); skip; d_step { survey(i, other) }
         :: leads[i] -> d_step { commit(i) }
         :: settled[i] -> select (other : 7 .. EVERYBODY); skip; d_step { change(i, other) }
         fi;

@@ -48,6 +48,26 @@ class TwoSiteFinalisationTest {
         }
     }
 
+    @Test
+    void oneThatAProgramSentAndAPromotionLostIsNotRolledBack(@TempDir Path directory) throws IOException {
+        try (TwoSites sites = onTheNextRelease(directory)) {
+            activateTheNextVersion(sites);
+            long activated = sites.at(EAST).venue().presentSequence();
+            Await.until(
+                    "the standby",
+                    PATIENCE,
+                    () -> Await.unless(sites.status("west-relay-1").sequence() > activated, "it is behind"));
+            sites.link.cut();
+            sites.at(EAST).venue().request(operator -> operator.finaliseVersion(NEXT));
+            sites.kill(EAST);
+            sites.promote(WEST);
+
+            assertThat(Shell.on(sites.at(WEST).directory(), "cluster-version --roll-back")
+                            .output())
+                    .contains("may have lost a finalisation", "east-sequencer-1");
+        }
+    }
+
     /** A witness proposes the Genesis, so the venue begins on this release's version. */
     static TwoSites onTheNextRelease(Path directory) throws IOException {
         Distribution next = ClusterVersionCommandTest.nextRelease(directory);

@@ -55,7 +55,9 @@ public final class Forks {
                 .map(HistoryEnd::timelines)
                 .findFirst()
                 .or(() -> Optional.of(committedAtOtherSite)
-                        .filter(theirs -> !own.isEmpty() && theirs.promotions() > own.promotions()));
+                        .filter(theirs -> theirs.promotions() > own.promotions())
+                        .filter(theirs -> !own.isEmpty()
+                                && theirs.promotions() > newest().timelines().promotions()));
     }
 
     /** A relay knows only of promotions that have begun. For the consensus thread only. */

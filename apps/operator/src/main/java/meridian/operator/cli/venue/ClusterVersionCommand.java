@@ -147,6 +147,22 @@ public final class ClusterVersionCommand extends OperatorCommand {
         return "final in the nodes' files. Finish with --finalise " + version;
     }
 
+    /** A program that sends the finalisation itself marks no standby first, so only the old site's files may show it. */
+    private static void requireTheOldSitesWord(NodeStatus replica, List<NodeStatus> nodes) {
+        List<String> silent = Cluster.leaderAmong(nodes).stream()
+                .filter(leader -> leader.number("promoted_after") >= replica.number("cluster_version_changed"))
+                .flatMap(leader -> nodes.stream()
+                        .filter(node -> !node.answered() && !node.node().sharesASiteWith(leader.node())))
+                .map(NodeStatus::name)
+                .toList();
+        if (!silent.isEmpty()) {
+            throw new OperatorException(
+                    "the promotion may have lost a finalisation, and a node that knows of it would halt the older release."
+                            + " Start " + String.join(", ", silent)
+                            + ", or take those whose disks are gone out of the cluster file");
+        }
+    }
+
     private int rollBack(List<NodeStatus> nodes) {
         NodeStatus replica = furthestReplica(nodes);
         long active = replica.number("cluster_version");
@@ -156,6 +172,7 @@ public final class ClusterVersionCommand extends OperatorCommand {
         } else if (filesAreFinal(active, nodes)) {
             throw new OperatorException("cluster version " + active + " is " + halfFinal(active));
         }
+        requireTheOldSitesWord(replica, nodes);
         boolean rulesFit = replica.number("rules_in_use") <= KnownVersions.ALL.newestRules(finalised);
         return finalised == ClusterVersions.FIRST && rulesFit ? windDownTo(finalised, replica) : setVersion(finalised);
     }
