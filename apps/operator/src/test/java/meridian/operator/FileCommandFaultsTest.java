@@ -11,6 +11,8 @@ import meridian.migration.FileTrees;
 import meridian.operator.local.Directories;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Jvm;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
@@ -102,6 +104,7 @@ class FileCommandFaultsTest extends BackupScene {
             }
         }
         row.after.forEach(this::succeed);
+        cluster = LocalCluster.attach(cluster.directory(), node -> Launch.supervised()); // With the new keys.
         startAll();
         cluster.stop();
     }

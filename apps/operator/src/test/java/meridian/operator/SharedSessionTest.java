@@ -19,9 +19,6 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(600)
 class SharedSessionTest extends HistoryScene {
-    /** A command goes on without its turn if no sequencer answers in half a second. */
-    private static final Duration SHORTER_THAN_A_LATE_ANSWER = Duration.ofMillis(450);
-
     /** Nobody can say whether the session is in use, which is as if each command had asked just before the other logged in. */
     @BeforeEach
     void openAVenueWithoutQueries() {
@@ -43,7 +40,7 @@ class SharedSessionTest extends HistoryScene {
     void soDoThoseOfTwoMachines() throws IOException {
         expectASecondCommandToWait(
                 new Passwords(Files.copy(cluster.passwords().file(), home.resolve("passwords"))),
-                SHORTER_THAN_A_LATE_ANSWER);
+                Duration.ofSeconds(2));
     }
 
     private void expectASecondCommandToWait(Passwords ofTheSecond, Duration forHowLong) {

@@ -53,7 +53,7 @@ public final class TurnsAcrossMachines implements AutoCloseable {
                 return granted.get();
             }
         }
-        return true;
+        return keeper.isEmpty(); // A late answer does not undo an earlier refusal.
     }
 
     private Optional<Boolean> ask(NodeConfig sequencer, boolean on) {

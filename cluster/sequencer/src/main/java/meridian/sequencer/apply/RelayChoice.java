@@ -3,6 +3,7 @@ package meridian.sequencer.apply;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -15,6 +16,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.protocol.links.Feed;
 import meridian.stream.block.HistoryEnd;
+import meridian.stream.block.Timelines;
 import meridian.stream.net.Source;
 
 /** The relay whose records are to be put back: that which has the most, if no other disk contradicts it. */
@@ -59,6 +61,17 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
                 .filter(ahead::contains)
                 .max(Comparator.comparingLong(relay -> answers.get(relay).lastSequence()))
                 .orElseThrow(() -> new IOException("no relay that answers holds records that this sequencer lacks"));
+        int promotions = answers.get(chosen).timelines().promotions();
+        List<Timelines> known = sequencers.values().stream()
+                .map(HistoryEnd::timelines)
+                .filter(own -> !own.isEmpty())
+                .toList();
+        if (!chosen.sharesASiteWith(node.config())
+                && !known.isEmpty()
+                && known.stream().allMatch(own -> own.promotions() < promotions)) {
+            throw new IOException(
+                    chosen.name() + " shows that its site has been promoted, so this one is not the venue");
+        }
         requireNoFork(chosen, ends);
         return new RelayChoice(chosen, answers.get(chosen).lastSequence());
     }
