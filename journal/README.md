@@ -968,3 +968,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [LN2](bugs/LN2-a-released-stop-left-its-list.md) A released stop ended in another list than the one that had shown it
 - [KF2](bugs/KF2-a-kill-switch-on-probation-was-ignored.md) A kill switch on probation was answered, and cancelled nothing
 - [KF4](bugs/KF4-a-slow-logon-hid-a-clock-set-back.md) A slow Logon hid a later step of the clock
+- [KF5](bugs/KF5-private-streams-closed-at-a-failover.md) Private web streams were closed when one front end hung
+- [KO1](bugs/KO1-an-unfinished-promotion-blocked-the-old-site.md) A promotion that was never finished kept a new disk out, and blocked every move
+- [KO2](bugs/KO2-the-old-site-did-not-ask-the-new-sites-relays.md) The old site confirmed requests although the promoted site's relays were within reach
