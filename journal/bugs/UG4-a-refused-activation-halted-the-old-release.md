@@ -18,7 +18,7 @@ The core decides that record as 0.4.0 does. Replicas show `too_full_for_version_
 
 ## Test
 
-`MemoryTest.butTheCoreItselfRefusesNoActivationForMemory` failed without the fix.
+`MemoryTest.butTheCoreItselfRefusesNoActivationForMemory` failed without the fix. The command's refusal was checked on real processes, and has no test in the build.
 
 ## Cost
 

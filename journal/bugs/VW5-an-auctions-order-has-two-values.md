@@ -15,7 +15,7 @@ A perpetual's `OrderFilled` did not report its value, so the web server rounded 
 ## Fix
 
 From cluster version 5, `OrderFilled` has the `notional` at which it was settled. The history keeps it in a new column of `fills`, and the web server uses it in every view.
-The web server alone could not have mended it, because an account's responses say neither that a fill was in an auction nor what others executed before it. So fills from before that version keep their estimate.
+The web server alone could not have mended it, because an account's responses say neither that a fill was in an auction nor what others executed before it. So fills from before that version keep their estimate, which rounds each fill as matching does. It can differ by an atom for each fill from what 0.4.0 showed.
 
 Sending the field only for auctions would have saved its bytes, but every client would then have to work out all other fills' values for ever.
 

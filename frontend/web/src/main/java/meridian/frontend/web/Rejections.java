@@ -25,7 +25,7 @@ final class Rejections {
         return Refusal.rejected(
                 OTHER,
                 "orders are still open on " + symbols
-                        + ", since a halted or uncrossing book takes no cancels; all others have been cancelled");
+                        + ", where no mass cancel is taken at the moment; all others have been cancelled");
     }
 
     /** Those that come before the venue looks at the tag say nothing about an earlier copy, so none of them reads as a wrong order. */
