@@ -9,7 +9,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 final class Latency {
     static final long LONGEST_DRIFT_NANOS = MILLISECONDS.toNanos(250);
 
-    static final long LONGEST_NANOS = MILLISECONDS.toNanos(600);
+    private static final long LONGEST_NANOS = MILLISECONDS.toNanos(600);
     private static final int DRIFT = 100;
     private static final double LESS_WORK = 0.85;
     private static final double LONGER_TRIP = 1.15;
