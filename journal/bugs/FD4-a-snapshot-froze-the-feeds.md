@@ -1,12 +1,12 @@
-# FD4: A snapshot of a long level froze a front end's feeds
+# FD4: A snapshot of a long level could hold up a front end's feeds
 
 Status: fixed.
 
-Found by: the outside test of readers.
+Found by: the outside test of readers, which left it as a lead.
 
 ## How it showed
 
-Traders cancelled from one long level just as a snapshot of it was taken, and subscribers of other books were late.
+It has not been shown to break a promise on real processes. The scene has traders cancel from one long level just as a snapshot of it is taken, and watches a subscriber of another book.
 
 ## Cause
 
