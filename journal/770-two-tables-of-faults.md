@@ -13,7 +13,7 @@ Interrupted commands and edited cluster files each gave several bugs, which were
 | A proxy that counts actions and requests, and cuts the command off after the Nth | Chosen. A new step is counted by itself, and no JVM has to start |
 
 Only the last was built. `CommandFaultsTest` has a row for each command that changes a running venue in several steps, and four faults for each.
-Commands whose steps are files or processes are not in it: `migrate`, `restore`, `keys` and `upgrade` have their own tests of interruption. Nor are those that need a venue in a special state: `cluster-version`, `reject-record`, `readdress` and the history's commands.
+`FileCommandFaultsTest` has strace kill `keys` and `restore` at each fsync. `UpgradeFaultsTest` kills `upgrade` at ever later moments, and `MigrationFaultsTest` interrupts `migrate` at each change. `reject-record`, `readdress`, the history's commands and a rollback to version 3 have no row.
 A repeat is tried for up to two minutes, since a node can be late on full processors. So the table shows that a command finishes, and not that the first repeat does.
 
 ## Changing each key
@@ -24,8 +24,8 @@ A repeat is tried for up to two minutes, since a node can be late on full proces
 
 Each whole table takes far longer than a build can give it, so a build runs a fixed part. `-Dmeridian.table='.*'` runs all of it.
 
-Neither has yet been run to its end. Still to run are `move` killed at each step, `promote` after its first kills and under the other faults, and the keys from a front end's `name` on, although all the settings have been changed at once.
+The first whole runs took 27 and 20 minutes on busy processors. 60 of the 63 cases of commands passed, and 61 of the 62 of the cluster file. The failed ones passed after their mends, as did the later rows for `cluster-version`, `restore` and `upgrade`.
 
 ## What they found
 
-[CM10](bugs/CM10-a-renumbered-voter-counted-for-nothing.md) and [CM11](bugs/CM11-a-killed-command-left-its-password-behind.md).
+[CM10](bugs/CM10-a-renumbered-voter-counted-for-nothing.md) and [CM11](bugs/CM11-a-killed-command-left-its-password-behind.md). The whole runs added [SG3](bugs/SG3-a-repeated-promotion-waited-for-its-own-stream.md), [SG4](bugs/SG4-a-sequencer-took-the-old-sites-checkpoint.md) and [SG6](bugs/SG6-a-replica-without-a-relay-exited-with-1.md).

@@ -27,6 +27,8 @@ A third was tried: a member that takes a checkpoint fetches only its last block,
 
 Until it has caught up it is not ready, so `ready-to-stop` keeps a planned stop out of that time, and five sequencers have another spare.
 
+Having the leader admit less while a follower catches up was considered too, and not built. It would shorten the time of risk, but not the wait, since in the failing test the leader is dead before the follower has been sent anything.
+
 ## Test
 
 `NoSpareTest.theLeaderDiesJustAsAFollowerComesBack` is expected to fail.

@@ -10,8 +10,8 @@ The outsider's `standby seed=4713` reported a wrong report, a gap in a stream an
 
 ## Cause
 
-It is not known. Starvation was suspected, and not shown.
+It is not proved. The venue was minutes behind, and the web and FIX clients leave about a minute after the load ends. By a reading of the checker, that alone gives all three verdicts: `wrong-report` and `stream-gap` also fail when what a client heard is right, but ends early. The run's record is gone, so that cannot be checked.
 
 ## Fix
 
-There is none yet.
+There is none yet, and no test that fails.

@@ -14,4 +14,5 @@ It is not known.
 
 ## Fix
 
-There is none yet.
+There is none yet, and no test that fails. Twelve more schedules, from seed 795001, ran on four shared processors, with waits of up to 17 s. Each became ready and ran to its end.
+[SG4](SG4-a-sequencer-took-the-old-sites-checkpoint.md) and [KO1](KO1-an-unfinished-promotion-blocked-the-old-site.md) have the same symptom, but need a standby, which those schedules lack.
