@@ -6,7 +6,7 @@ Found by: a reading of the operator's commands.
 
 ## How it showed
 
-`--roles ,` was taken without complaint, and a session with no roles is an administrator. Likewise, `--books ,` meant every book.
+`--roles ,` was taken without complaint, and a session with no roles is an administrator.
 
 ## Cause
 

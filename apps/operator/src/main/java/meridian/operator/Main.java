@@ -97,8 +97,9 @@ public final class Main {
         for (CommandLine.Model.OptionSpec option : parsed.matchedOptions()) {
             if (!option.splitRegex().isEmpty()
                     && option.originalStringValues().stream().allMatch(list -> list.matches(",+"))) {
+                String item = option.longestName().replaceAll("^--|s$", "");
                 throw new CommandLine.ParameterException(
-                        parsed.commandSpec().commandLine(), option.longestName() + " names nothing");
+                        parsed.commandSpec().commandLine(), option.longestName() + " names no " + item);
             }
         }
         parsed.subcommands().forEach(Main::refuseEmptyLists);

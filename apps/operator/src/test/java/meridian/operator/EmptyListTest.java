@@ -14,7 +14,7 @@ class EmptyListTest {
     void aListOfOnlyCommasIsRefused(String command, @TempDir Path noCluster) {
         Shell.Result result = Shell.on(noCluster, command);
 
-        assertThat(result.output()).contains("names nothing");
+        assertThat(result.output()).contains("names no ");
         assertThat(result.status()).isEqualTo(2);
     }
 }
