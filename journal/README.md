@@ -951,7 +951,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [FD1](bugs/FD1-a-kept-report-could-not-be-fetched.md) With one replica dead, reports that were kept could not be fetched
 - [FD2](bugs/FD2-a-quiet-firm-got-no-drop-copy.md) With one replica dead, a quiet firm that restarted got no drop copy
 - [FD3](bugs/FD3-an-expired-feed-looked-quiet.md) With one snapshotter dead, an expired feed looked like a quiet market
-- [FD4](bugs/FD4-a-snapshot-froze-the-feeds.md) A snapshot of a long level froze a front end's feeds
+- [FD4](bugs/FD4-a-snapshot-froze-the-feeds.md) A snapshot of a long level could hold up a front end's feeds
 - [KD3](bugs/KD3-a-date-was-refused-on-a-migrated-venue.md) A migrated venue refused a date as a reference, for any account and amount
 - [RE1](bugs/RE1-a-take-profit-got-a-stop-loss-cancelled.md) A tiny released take-profit got one stop-loss cancelled by another
 - [RE2](bugs/RE2-a-lapsed-order-kept-its-owner-out-of-an-auction.md) A lapsed order kept its owner's next order out of an auction
@@ -971,3 +971,5 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [KF5](bugs/KF5-private-streams-closed-at-a-failover.md) Private web streams were closed when one front end hung
 - [KO1](bugs/KO1-an-unfinished-promotion-blocked-the-old-site.md) A promotion that was never finished kept a new disk out, and blocked every move
 - [KO2](bugs/KO2-the-old-site-did-not-ask-the-new-sites-relays.md) The old site confirmed requests although the promoted site's relays were within reach
+- [KO3](bugs/KO3-the-old-site-put-back-the-new-sites-records.md) The old site put back the promoted site's records, and both sites led
+- [LD1](bugs/LD1-a-flipped-bit-left-a-part-sound.md) A test's flipped bit could leave a backup sound

@@ -19,3 +19,5 @@ There is none yet for those.
 All seven classes passed once more beside a load average of 70 to 200.
 
 A hang of `FixSampleTest` did have a known cause. A thread dump showed the stock engine's MINA 2.1.4 spinning in `SslHandler.handshake` while the test was stopping it. Its first handshake had ended by then, so the engine whose Logon is refused no longer connects again.
+
+At load averages over 200, a node of `DurabilityTest` once never became ready, and an order of `ReleaseUpgradeTest` once got `DeadlinePassed`. Both passed afterwards with no fix.

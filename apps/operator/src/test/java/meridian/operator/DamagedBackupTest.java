@@ -2,17 +2,21 @@ package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import meridian.backup.Names;
 import meridian.backup.StreamPart;
 import meridian.backup.place.Place;
 import meridian.migration.FileTrees;
+import net.jpountz.lz4.LZ4FrameInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -30,8 +34,8 @@ class DamagedBackupTest extends BackupScene {
         for (Names.Part part : parts) {
             Path file = backup.resolve(Names.of(part));
             byte[] bytes = Files.readAllBytes(file);
-            for (byte[] damaged : Arrays.asList(
-                    null, new byte[0], Arrays.copyOf(bytes, bytes.length - 1), flipped(bytes, bytes.length / 2))) {
+            for (byte[] damaged :
+                    Arrays.asList(null, new byte[0], Arrays.copyOf(bytes, bytes.length - 1), flippedToEffect(bytes))) {
                 assertThat(lastGoodWith(file, damaged)).isEqualTo(part.firstSequence() - 1);
             }
         }
@@ -139,6 +143,24 @@ class DamagedBackupTest extends BackupScene {
         Place place = Place.named(backup.toString(), Map.of());
         parts = Names.parts(place);
         end = endOf(place);
+    }
+
+    /** From the middle on. A flipped offset can lead LZ4 to an equal run of bytes, and such a part is still sound. */
+    private static byte[] flippedToEffect(byte[] part) {
+        byte[] sound = unpacked(part);
+        return IntStream.range(part.length / 2, part.length)
+                .mapToObj(at -> flipped(part, at))
+                .filter(damaged -> !Arrays.equals(unpacked(damaged), sound))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static byte[] unpacked(byte[] part) {
+        try (InputStream in = new LZ4FrameInputStream(new ByteArrayInputStream(part))) {
+            return in.readAllBytes();
+        } catch (IOException | RuntimeException damaged) {
+            return new byte[0];
+        }
     }
 
     /** @param damaged null to delete the file */
