@@ -1,6 +1,6 @@
 # X30: A front end for feeds once had a gap, and sent its subscribers away
 
-Status: fixed.
+Status: partly fixed. A gap alone sends nobody away, but a front end that has had nothing for 1.5 s still does.
 
 Found by: the work that [journal 651](../651-why-the-feeds-fell-behind.md) describes.
 
@@ -20,7 +20,7 @@ Each login is checked again before anything more is sent. The streams forget whe
 ## Test
 
 `OutputGapTest`, and `BeyondMemoryTest.subscribersStayAtAFrontEndThatHasMissedMoreThanThat` and `butNotOneThatWasDisabledMeanwhile`.
-The last two replace a test that counted the front end's gaps. They demand that there is a gap, and check the subscribers' connections and books.
+The last two demand that there is a gap, and check the connections and books of subscribers that were paused with their front end. `aFrontEndForFeedsBridgesAnyGap` is still expected to fail.
 
 ## Cost
 

@@ -30,3 +30,5 @@ A stock engine gets no reports while every front end is over 2 s behind, where i
 Nothing here makes a node faster, and `target.toml` has not been run again. A reader that measures nothing cannot be told of its own slow link.
 A stock FIX engine is not told while no front end reaches a replica or a leader. Only its heartbeats stop, as when the venue has stopped, and [F10](F10-subscribers-were-sent-away-with-nowhere-to-go.md) decided that it stays then.
 `LateReadersTest.andIfNoFrontEndReachesAnything` is expected to fail.
+
+In one outside test, after paused front ends woke, 1,100 messages of each view came over 2.3 s late before any notice. That has not been looked into.

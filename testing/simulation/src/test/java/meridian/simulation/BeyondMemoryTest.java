@@ -69,6 +69,21 @@ class BeyondMemoryTest {
     }
 
     @Test
+    @ExpectedToFail(value = "X30: a gap is bridged only from a replica's memory", withExceptions = AssertionError.class)
+    void aFrontEndForFeedsBridgesAnyGap() {
+        Machine feeds = venue.machines(node -> node.is(NodeRole.FEEDS)).get(0);
+        long before = feeds.interruptions();
+
+        Runnable resume = feeds.process().pause();
+        feeds.process().resetLinks(() -> true);
+        tradeBeyondMemory();
+        resume.run();
+        simulation.settle();
+
+        assertThat(feeds.interruptions()).isEqualTo(before);
+    }
+
+    @Test
     void subscribersStayAtAFrontEndThatHasMissedMoreThanThat() {
         List<LocalBook> books = List.of(
                 follow(BookView.Orders, Listings.OPERATOR),
