@@ -487,6 +487,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [RR1](bugs/RR1-a-private-stream-is-silently-behind.md) An account's WebSocket stream could be behind without limit, and said nothing
 - [BC1](bugs/BC1-a-logon-held-up-in-the-network-resets-its-session.md) A Logon that is held up in the network still resets its session
 - [KD2](bugs/KD2-the-new-column-waited-behind-a-dump.md) The history's new column waited behind a dump, and blocked every reader
+- [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
 
 ### Fixed
 
@@ -496,7 +497,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
 - [L7](bugs/L7-the-simulation-let-orders-be-shed-early.md) The simulation's check that no order is shed early was lowered twice, and any client's wait excused every front end
 - [R21](bugs/R21-gone-while-a-third-replica-had-it.md) `gone` was said of responses that the third replica still had
-- [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
 - [CM2](bugs/CM2-two-commands-logged-each-other-out.md) Two commands at once logged each other out
 - [KL5](bugs/KL5-a-second-logon-forgets-a-clock-set-back.md) A second Logon forgets a clock that was set back
 - [KM2](bugs/KM2-a-dead-backup-blocks-the-finalisation.md) A dead backup blocks the finalisation
