@@ -1,6 +1,6 @@
 # L1: Two tests of slow front ends had been weakened, and one still cannot have its old limit
 
-Status: fixed.
+Status: partly fixed.
 
 Found by: a model's review of what the project's own documents admit, at c2afe8e.
 
