@@ -54,3 +54,8 @@ Some orders of that first second waited until just after the leader was killed, 
 | Something was stuck at the leader | The longest waits all ended within 2 s of its death | The other runs show nothing like it |
 
 A next run should keep the logs. Seven or eight front ends would have room for every standby, but would make the fault test easier ([P3](bugs/P3-many-sessions-move-under-tls.md)).
+
+## A run that passed
+
+One run at 0c170b44, alone on 32 processors of which the host withheld 54 s, had no late or wrong outcome, and shed 9 orders. Its p50 was 22 ms, its p99 197, and the killed front end cost 1,304.
+Nothing had been changed for this scene, so the cause of the failure above is still not known.

@@ -65,5 +65,5 @@ A standby shows no password, so strangers can now hold a front end's free places
 
 ## Still open
 
-Under TLS, a crowd without standbys still waits its turn for handshakes, which takes over 2 s beyond some thousands, and `failover.toml` [still fails](../622-a-failover-under-tls.md). On full processors, opening the standbys has itself probably caused waits of 2.5 to 5 s with no fault, which is new. Subscribers have no standby, nor have clients other than the Java library,
+Under TLS, a crowd without standbys still waits its turn for handshakes, which takes over 2 s beyond some thousands, and `failover.toml` [has passed only once](../622-a-failover-under-tls.md). On full processors, opening the standbys has itself probably caused waits of 2.5 to 5 s with no fault, which is new. Subscribers have no standby, nor have clients other than the Java library,
 sessions for which there is no second place or whose place strangers have taken, and those that used or lost theirs in the last 20 s, or longer if thousands share a thread: `HandshakesTest.evenFromTheFrontEndThatItHasJustMovedTo` and `evenIfTheStandbyComesInTheMiddleOfIt`.
