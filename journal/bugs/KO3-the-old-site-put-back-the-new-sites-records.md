@@ -16,7 +16,7 @@ The mend of [UG3](UG3-the-standbys-relays-were-not-asked.md) took a relay with a
 
 Such a relay now ends the sequencer ([KO2](KO2-the-old-site-did-not-ask-the-new-sites-relays.md)), and `put-back` refuses it too.
 
-A move leaves no such mark. Sequencers that go back to disks from before a move, while all of the other site's are out of reach, could by our reading still be advised to put back. That was not run.
+A move leaves no such mark. That case is [SY1](SY1-a-put-back-at-the-site-that-a-move-had-left.md).
 
 ## Test
 

@@ -18,7 +18,7 @@ Finality spreads from any node's files, whatever its history, but only a record 
 
 Believing only peers of the same history was rejected, because the nodes that halt are those of 0.4.0.
 
-A program that sends `FinaliseVersion` itself skips the first step. So after a promotion, `--roll-back` is also refused until every node of the old site has answered, or has left the cluster file. That does not help if the activation was lost too. And a venue that is restored from a backup made before the finalisation, and rolled back, is still halted by a node that is started on a later disk.
+A program that sends `FinaliseVersion` itself skips the first step. So after a promotion, `--roll-back` is also refused until every node of the old site has answered, or has left the cluster file. That check was skipped if no sequencer led just then, so the command now waits for a leader. This was found by reading, and has no test of its own. The check does not help if the activation was lost too. And a venue that is restored from a backup made before the finalisation, and rolled back, is still halted by a node that is started on a later disk.
 
 ## Test
 

@@ -22,4 +22,4 @@ It also restores the unbroken run of older output, newest first, up to the origi
 
 ## Cost
 
-A restore or a check reads up to `output_archive_mb` more, and refuses damage there until the object that it names has been removed.
+A restore or a check reads up to `output_archive_mb` more. At first it also refused damage there ([SY2](SY2-expired-output-failed-a-restore.md)).

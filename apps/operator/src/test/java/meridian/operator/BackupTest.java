@@ -199,6 +199,19 @@ class BackupTest extends BackupScene {
         startRestored(home.resolve("copy"));
 
         assertThat(responsesOf(ExampleVenue.BOB, first)).isNotEmpty().isEqualTo(kept);
+
+        String expired = damageTheOldestOutput(home.resolve("backup"));
+
+        assertThat(Shell.succeed(home.resolve("second"), "restore --from " + home.resolve("backup")))
+                .contains("is restored", expired + " is damaged");
+    }
+
+    private static String damageTheOldestOutput(Path backup) throws IOException {
+        try (Place place = Place.named(backup.toString(), Map.of())) {
+            String name = Names.of(Names.chunks(place).get(0));
+            Files.write(backup.resolve(name), new byte[(int) Files.size(backup.resolve(name))]);
+            return name;
+        }
     }
 
     /** The venue had released that history for the sake of a snapshot that the backup has passed over. */

@@ -70,9 +70,9 @@ final class Inspection {
         }
         stream.read(newest + 1, target, replay::apply);
         // The venue may have released more, for the sake of a snapshot that the backup lacks.
-        Restored restored = new Restored(core, base, digest, Math.min(retainFrom, base + 1), replay.provedThrough());
+        Restored restored = new Restored(core, base, digest, Math.min(retainFrom, base + 1), replay.provedThrough(), Optional.empty());
         if (withHistory) {
-            fetchOutput(base, core.control().storage().keepFromSecond(), restored.timelines());
+            return fetchOutput(base, core.control().storage().keepFromSecond(), restored.timelines()).map(restored::passingOver).orElse(restored);
         }
         return restored;
     }
@@ -166,7 +166,7 @@ final class Inspection {
     }
 
     /** Snapshotters make again whatever is missing after the first snapshot. What is missing before it would be lost. */
-    private void fetchOutput(long base, long keepFromSecond, Timelines timelines) throws IOException, Damage {
+    private Optional<String> fetchOutput(long base, long keepFromSecond, Timelines timelines) throws IOException, Damage {
         long covered = manifest.map(Manifest::outputAfter).orElse(Long.MAX_VALUE);
         long needed = Math.min(base, manifest.map(Manifest::outputThrough).orElse(0L));
         List<ChunkName> required = new ArrayList<>();
@@ -183,22 +183,21 @@ final class Inspection {
                 older.add(chunk);
             } else if (chunk.throughSequence() < lastBlockStart) {
                 required.add(chunk);
-                fetchChunk(
-                        chunk,
-                        chunk.afterSequence() < base
-                                ? ""
-                                : "; without that object, its output is made again from the stream");
+                if (!fetchIfSound(chunk)) {
+                    String advice = chunk.afterSequence() < base ? "" : "; without that object, its output is made again from the stream";
+                    throw new Damage(chunk.throughSequence(), Names.of(chunk) + " is damaged" + advice);
+                }
             }
         }
         if (covered < needed) {
             throw new Damage(covered, "the responses and reports after record " + covered + " are missing");
         }
-        fetchWhileThereIsRoom(older, required, base);
+        return fetchWhileThereIsRoom(older, required, base);
     }
 
-    /** An archive keeps output beyond the retention period until it needs the room. */
-    private void fetchWhileThereIsRoom(List<ChunkName> older, List<ChunkName> required, long base)
-            throws IOException, Damage {
+    /** An archive keeps output beyond the retention period until it needs the room. Returns the damaged object at which it stopped, if any. */
+    private Optional<String> fetchWhileThereIsRoom(List<ChunkName> older, List<ChunkName> required, long base)
+            throws IOException {
         long archiveMegabytes = manifest.isPresent()
                 ? manifest.get().cluster().get(Setting.OUTPUT_ARCHIVE_MB)
                 : Setting.OUTPUT_ARCHIVE_MB.defaultValue();
@@ -208,21 +207,23 @@ final class Inspection {
         older.sort(Comparator.comparingLong(ChunkName::throughSequence).reversed());
         for (ChunkName chunk : older) {
             if (room > 0 && chunk.afterSequence() < after && after <= chunk.throughSequence()) {
-                fetchChunk(chunk, "; without that object, only output from before the retention period is lost");
+                if (!fetchIfSound(chunk)) {
+                    return Optional.of(Names.of(chunk));
+                }
                 room -= chunk.bytes();
                 after = chunk.afterSequence();
             }
         }
+        return Optional.empty();
     }
 
-    private void fetchChunk(ChunkName chunk, String adviceIfDamaged) throws IOException, Damage {
+    private boolean fetchIfSound(ChunkName chunk) throws IOException {
         Path file = staging.chunk(chunk);
         place.download(Names.of(chunk), file);
-        if (!ChunkFiles.isSound(file, chunk)) {
-            throw new Damage(chunk.throughSequence(), Names.of(chunk) + " is damaged" + adviceIfDamaged);
-        }
-        if (!staging.keepsFiles()) {
+        boolean sound = ChunkFiles.isSound(file, chunk);
+        if (!sound || !staging.keepsFiles()) {
             Files.delete(file);
         }
+        return sound;
     }
 }

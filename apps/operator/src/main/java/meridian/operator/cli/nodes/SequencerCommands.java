@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
@@ -15,6 +16,8 @@ import meridian.operator.cluster.NodeStatus;
 import meridian.operator.upgrade.Maintenance;
 import meridian.operator.upgrade.QuorumChange;
 import meridian.operator.upgrade.StopSafety;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.admin.AdminClient;
 import picocli.CommandLine.Command;
@@ -122,6 +125,23 @@ public final class SequencerCommands {
         }
     }
 
+    /** A disk from before a move takes its own site for the venue, and a timeline begun there would displace the venue's. */
+    private static void requireAtTheVenuesSite(Cluster cluster, NodeConfig sequencer) {
+        if (!cluster.config().hasStandby()) {
+            return;
+        }
+        ClusterConfig site = cluster.site(sequencer.site());
+        Optional<NodeStatus> leader = cluster.leader();
+        List<Integer> witnesses = NodeStatus.witnessIds(cluster.statuses(site.replicas()).stream().filter(NodeStatus::answered).toList());
+        if (leader.isPresent() && !leader.get().node().sharesASiteWith(sequencer)) {
+            throw new OperatorException(leader.get().name() + " leads at the other site, so this would give the venue two leaders."
+                    + " Let the sites reach each other, and this one will stand by");
+        } else if (leader.isEmpty() && !witnesses.isEmpty() && witnesses.stream().allMatch(id -> site.node(id).isEmpty())) {
+            throw new OperatorException("the replicas of " + sequencer.site() + " say that the venue is at the other site, which may be trading."
+                    + " Let the sites reach each other, or see docs/runbooks/losing-a-site.md");
+        }
+    }
+
     static final class LostRelays {
         @Option(
                 names = "--lost",
@@ -176,6 +196,7 @@ public final class SequencerCommands {
                 throw new OperatorException(name + ": " + state
                         + ". An override can lose acknowledged orders; if you mean it, add --accept-data-loss");
             }
+            requireAtTheVenuesSite(cluster, cluster.node(name));
             Map<String, Object> parameters = new TreeMap<>(Map.of("reason", reason));
             if (giveUpTo != 0) {
                 parameters.put("give_up_to", giveUpTo);
@@ -210,6 +231,7 @@ public final class SequencerCommands {
         @Override
         public Integer call() {
             Cluster cluster = target.cluster();
+            requireAtTheVenuesSite(cluster, cluster.node(name));
             JsonNode result =
                     cluster.action(cluster.node(name), "put-back", Map.of("reason", reason, "lost", lost.joined()));
             out().printf(

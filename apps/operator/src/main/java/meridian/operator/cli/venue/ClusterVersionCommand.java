@@ -148,14 +148,12 @@ public final class ClusterVersionCommand extends OperatorCommand {
     }
 
     /** A program that sends the finalisation itself marks no standby first, so only the old site's files may show it. */
-    private static void requireTheOldSitesWord(NodeStatus replica, List<NodeStatus> nodes) {
-        List<String> silent = Cluster.leaderAmong(nodes).stream()
-                .filter(leader -> leader.number("promoted_after") >= replica.number("cluster_version_changed"))
-                .flatMap(leader -> nodes.stream()
-                        .filter(node -> !node.answered() && !node.node().sharesASiteWith(leader.node())))
+    private static void requireTheOldSitesWord(NodeStatus leader, NodeStatus replica, List<NodeStatus> nodes) {
+        List<String> silent = nodes.stream()
+                .filter(node -> !node.answered() && !node.node().sharesASiteWith(leader.node()))
                 .map(NodeStatus::name)
                 .toList();
-        if (!silent.isEmpty()) {
+        if (!silent.isEmpty() && leader.number("promoted_after") >= replica.number("cluster_version_changed")) {
             throw new OperatorException(
                     "the promotion may have lost a finalisation, and a node that knows of it would halt the older release."
                             + " Start " + String.join(", ", silent)
@@ -172,7 +170,9 @@ public final class ClusterVersionCommand extends OperatorCommand {
         } else if (filesAreFinal(active, nodes)) {
             throw new OperatorException("cluster version " + active + " is " + halfFinal(active));
         }
-        requireTheOldSitesWord(replica, nodes);
+        if (venue().cluster().config().hasStandby()) {
+            requireTheOldSitesWord(venue().cluster().awaitLeader(Duration.ofSeconds(10)), replica, nodes);
+        }
         boolean rulesFit = replica.number("rules_in_use") <= KnownVersions.ALL.newestRules(finalised);
         return finalised == ClusterVersions.FIRST && rulesFit ? windDownTo(finalised, replica) : setVersion(finalised);
     }
