@@ -34,7 +34,10 @@ class MovedAwayTest {
         sites.at(EAST).process("east-sequencer-3").stop();
         sites.succeed(WEST, "move west");
         long moved = sites.at(WEST).venue().presentSequence();
-        Await.until("east", PATIENCE, () -> Await.unless(sites.status("east-matching-1").number("certified") > moved, "it is behind"));
+        Await.until(
+                "east",
+                PATIENCE,
+                () -> Await.unless(sites.status("east-matching-1").number("certified") > moved, "it is behind"));
         sites.link.cut();
         for (String name : List.of("east-sequencer-1", "east-sequencer-2")) {
             sites.at(EAST).process(name).kill();
@@ -64,7 +67,7 @@ class MovedAwayTest {
     }
 
     @Test
-    @ExpectedToFail("SY1")
+    @ExpectedToFail(value = "SY1: nothing tells an old disk of the move", withExceptions = AssertionError.class)
     void itsSequencersAdviseNoPutBack() {
         assertThat(advice).doesNotContain("put-back");
     }

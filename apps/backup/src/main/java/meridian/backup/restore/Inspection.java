@@ -70,9 +70,12 @@ final class Inspection {
         }
         stream.read(newest + 1, target, replay::apply);
         // The venue may have released more, for the sake of a snapshot that the backup lacks.
-        Restored restored = new Restored(core, base, digest, Math.min(retainFrom, base + 1), replay.provedThrough(), Optional.empty());
+        Restored restored = new Restored(
+                core, base, digest, Math.min(retainFrom, base + 1), replay.provedThrough(), Optional.empty());
         if (withHistory) {
-            return fetchOutput(base, core.control().storage().keepFromSecond(), restored.timelines()).map(restored::passingOver).orElse(restored);
+            return fetchOutput(base, core.control().storage().keepFromSecond(), restored.timelines())
+                    .map(restored::passingOver)
+                    .orElse(restored);
         }
         return restored;
     }
@@ -166,7 +169,8 @@ final class Inspection {
     }
 
     /** Snapshotters make again whatever is missing after the first snapshot. What is missing before it would be lost. */
-    private Optional<String> fetchOutput(long base, long keepFromSecond, Timelines timelines) throws IOException, Damage {
+    private Optional<String> fetchOutput(long base, long keepFromSecond, Timelines timelines)
+            throws IOException, Damage {
         long covered = manifest.map(Manifest::outputAfter).orElse(Long.MAX_VALUE);
         long needed = Math.min(base, manifest.map(Manifest::outputThrough).orElse(0L));
         List<ChunkName> required = new ArrayList<>();
@@ -184,7 +188,9 @@ final class Inspection {
             } else if (chunk.throughSequence() < lastBlockStart) {
                 required.add(chunk);
                 if (!fetchIfSound(chunk)) {
-                    String advice = chunk.afterSequence() < base ? "" : "; without that object, its output is made again from the stream";
+                    String advice = chunk.afterSequence() < base
+                            ? ""
+                            : "; without that object, its output is made again from the stream";
                     throw new Damage(chunk.throughSequence(), Names.of(chunk) + " is damaged" + advice);
                 }
             }

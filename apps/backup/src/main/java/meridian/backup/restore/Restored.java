@@ -19,7 +19,13 @@ import meridian.stream.block.Timelines;
  * @param provedThrough up to here the hashes are known to be those that the venue certified
  * @param damagedOldOutput an object from before the retention period, which is left out with all older output
  */
-public record Restored(Core core, long startsAfter, long digest, long retainFrom, long provedThrough, Optional<String> damagedOldOutput) {
+public record Restored(
+        Core core,
+        long startsAfter,
+        long digest,
+        long retainFrom,
+        long provedThrough,
+        Optional<String> damagedOldOutput) {
     Restored passingOver(String damaged) {
         return new Restored(core, startsAfter, digest, retainFrom, provedThrough, Optional.of(damaged));
     }

@@ -184,6 +184,10 @@ public final class RestoreCommand extends ClusterCommand {
                                 ? "The venue's witnesses had that hash."
                                 : "The hashes are those of the venue's witnesses up to record "
                                         + restored.provedThrough() + ". Only the stream's digests vouch for the rest.");
-        restored.damagedOldOutput().ifPresent(name -> out().println(name + " is damaged. Its output is from before the retention period, and is left out with all that is older."));
+        restored.damagedOldOutput()
+                .ifPresent(
+                        name -> out().println(
+                                        name
+                                                + " is damaged. Its output is from before the retention period, and is left out with all that is older."));
     }
 }

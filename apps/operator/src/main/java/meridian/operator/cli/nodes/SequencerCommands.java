@@ -127,17 +127,24 @@ public final class SequencerCommands {
 
     /** A disk from before a move takes its own site for the venue, and a timeline begun there would displace the venue's. */
     private static void requireAtTheVenuesSite(Cluster cluster, NodeConfig sequencer) {
-        if (!cluster.config().hasStandby()) {
-            return;
+        if (!cluster.config().hasStandby()
+                || cluster.status(sequencer).json().path("stands_by").asBoolean()) {
+            return; // One that knows that it stands by refuses by itself.
         }
         ClusterConfig site = cluster.site(sequencer.site());
         Optional<NodeStatus> leader = cluster.leader();
-        List<Integer> witnesses = NodeStatus.witnessIds(cluster.statuses(site.replicas()).stream().filter(NodeStatus::answered).toList());
+        List<Integer> witnesses = NodeStatus.witnessIds(cluster.statuses(site.replicas()).stream()
+                .filter(NodeStatus::answered)
+                .toList());
         if (leader.isPresent() && !leader.get().node().sharesASiteWith(sequencer)) {
-            throw new OperatorException(leader.get().name() + " leads at the other site, so this would give the venue two leaders."
-                    + " Let the sites reach each other, and this one will stand by");
-        } else if (leader.isEmpty() && !witnesses.isEmpty() && witnesses.stream().allMatch(id -> site.node(id).isEmpty())) {
-            throw new OperatorException("the replicas of " + sequencer.site() + " say that the venue is at the other site, which may be trading."
+            throw new OperatorException(
+                    leader.get().name() + " leads at the other site, so this would give the venue two leaders."
+                            + " Let the sites reach each other, and this one will stand by");
+        } else if (leader.isEmpty()
+                && !witnesses.isEmpty()
+                && witnesses.stream().allMatch(id -> site.node(id).isEmpty())) {
+            throw new OperatorException("the replicas of " + sequencer.site()
+                    + " say that the venue is at the other site, which may be trading."
                     + " Let the sites reach each other, or see docs/runbooks/losing-a-site.md");
         }
     }
