@@ -33,3 +33,6 @@ None.
 ## Still open
 
 One check that the search for theft still bites asks for any gain from an old defect, where its first draft asked for a tenth. That much may not be there to find, and no bug of the venue hides behind it, so there is no test to fail.
+
+The outside test of the later mends named two more. The table of commands' faults no longer kills a command just after it has taken its turn. `OutputFlowTest` no longer pauses the whole process, since the clock that such a pause misled is gone.
+`UpgradeFaultsTest` and `FileCommandFaultsTest` run only with `-Dmeridian.table`, so no ordinary build runs them.

@@ -21,3 +21,5 @@ All seven classes passed once more beside a load average of 70 to 200.
 A hang of `FixSampleTest` did have a known cause. A thread dump showed the stock engine's MINA 2.1.4 spinning in `SslHandler.handshake` while the test was stopping it. Its first handshake had ended by then, so the engine whose Logon is refused no longer connects again.
 
 At load averages over 200, a node of `DurabilityTest` once never became ready, and an order of `ReleaseUpgradeTest` once got `DeadlinePassed`. Both passed afterwards with no fix.
+
+Three more checks each failed once beside other work, and passed afterwards with no fix. The outsider reported `rejected-in-calm`, an order waited 3.1 s on a full link, and no outcome came for 8 s after a relay was cut off.
