@@ -417,6 +417,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [791](791-a-late-roles-output-waits.md) A late role's output waits, and the core does not
 - [801](801-a-secret-in-the-passwords-hashes.md) A secret in the passwords' hashes
 - [802](802-answers-that-depend-on-what-the-venue-cannot-see.md) Answers that depend on what the venue cannot see
+- [840](840-every-first-reproduction-again.md) Every first reproduction, run again
 
 ## Bugs
 
@@ -489,6 +490,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [KD2](bugs/KD2-the-new-column-waited-behind-a-dump.md) The history's new column waited behind a dump, and blocked every reader
 - [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
+- [SY1](bugs/SY1-a-put-back-at-the-site-that-a-move-had-left.md) A put-back at the site that a move had left displaced the venue
 
 ### Fixed
 
@@ -973,3 +975,4 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [KO2](bugs/KO2-the-old-site-did-not-ask-the-new-sites-relays.md) The old site confirmed requests although the promoted site's relays were within reach
 - [KO3](bugs/KO3-the-old-site-put-back-the-new-sites-records.md) The old site put back the promoted site's records, and both sites led
 - [LD1](bugs/LD1-a-flipped-bit-left-a-part-sound.md) A test's flipped bit could leave a backup sound
+- [SY2](bugs/SY2-expired-output-failed-a-restore.md) Damage to expired output failed a restore
