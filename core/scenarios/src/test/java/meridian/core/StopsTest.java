@@ -230,6 +230,45 @@ class StopsTest {
     }
 
     @Test
+    void aStopLossThatIsNotReduceOnlyStaysIfItFits() throws IOException {
+        alice.sells(1).at(110);
+        alice.sells(5).stop(99).at(99);
+        alice.sells(5).reduceOnly().stop(98).at(98);
+        send.index(PERPETUAL, 99);
+        exchange.goOnBesideACopy();
+
+        send.index(PERPETUAL, 98);
+
+        exchange.expectAsks(PERPETUAL, level(5, 98), level(5, 99));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "CY1: plain orders go before reduce-only ones that fit",
+            withExceptions = AssertionError.class)
+    void itAlsoOutlastsAReduceOnlyOrderToTakeProfit() {
+        alice.sells(1).reduceOnly().at(110);
+        alice.sells(5).stop(99).at(99);
+        alice.sells(5).reduceOnly().stop(98).at(98);
+
+        send.index(PERPETUAL, 99);
+        send.index(PERPETUAL, 98);
+
+        exchange.expectAsks(PERPETUAL, level(5, 98), level(5, 99));
+    }
+
+    @Test
+    void butItCannotBlockOneThatIsReduceOnly() {
+        alice.sells(5).stop(99).at(99);
+        alice.sells(10).reduceOnly().stop(98).at(98);
+
+        send.index(PERPETUAL, 99);
+        send.index(PERPETUAL, 98);
+
+        exchange.expectAsks(PERPETUAL, level(10, 98));
+    }
+
+    @Test
     void makingWayForOneStopLossSparesAnother() {
         alice.sells(4).at(110);
         alice.sells(3).reduceOnly().stop(99).at(99);

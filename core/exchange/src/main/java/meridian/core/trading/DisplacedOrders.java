@@ -7,6 +7,7 @@ import meridian.core.state.Logins;
 import meridian.core.state.OpenOrders;
 import meridian.core.state.Order;
 import meridian.core.state.Pairs;
+import meridian.core.state.ReleasedStops;
 import meridian.core.state.Selection;
 import meridian.core.state.State;
 import meridian.core.state.Ticket;
@@ -15,20 +16,21 @@ import meridian.protocol.sbe.Side;
 
 /** The orders that must go for a stop, or for one that closes a position. They are first set aside, so that risk leaves them out, and they can stay if it refuses that one. */
 final class DisplacedOrders {
-    private static final Predicate<Order> PLAIN = order -> !order.isWaiting() && !order.isReduceOnly();
-    private static final Predicate<Order> PLAIN_BID = PLAIN.and(order -> order.side() == Side.Buy);
-    private static final Predicate<Order> PLAIN_ASK = PLAIN.and(order -> order.side() == Side.Sell);
     private static final int MOST = MassCancels.ORDERS_PER_RECORD + OrderEntry.MAX_REDUCE_ONLY + 1;
 
     private final Logins logins;
     private final OpenOrders openOrders;
     private final Pairs pairs;
+    private final ReleasedStops released;
     private final Risk risk;
     private final Cancels cancels;
     private final Selection selection;
     private final FurthestReduceOnly furthest;
     private final Ticket other;
     private final int[] rows = new int[MOST];
+    private final Predicate<Order> isSought = this::isSought;
+    private Side soughtSide;
+    private boolean seeksStopLosses;
     private int count;
     private int partner = NONE;
     private boolean hasReduceOnly;
@@ -38,6 +40,7 @@ final class DisplacedOrders {
         this.logins = state.logins;
         this.openOrders = state.openOrders;
         this.pairs = state.pairs;
+        this.released = state.releasedStops;
         this.risk = risk;
         this.cancels = cancels;
         this.selection = new Selection(state);
@@ -56,13 +59,15 @@ final class DisplacedOrders {
         }
     }
 
-    /** Sets aside the plain orders on its side, and returns how many orders it has looked at. */
-    int addPlain(Ticket close) {
+    /** Sets aside the plain orders on its side that are stop-losses, or those that are not. Returns how many orders it has looked at. */
+    int addPlain(Ticket close, boolean stopLosses) {
+        soughtSide = close.side().sells() == 1 ? Side.Sell : Side.Buy;
+        seeksStopLosses = stopLosses;
         int looked = 0;
         for (int id = close.account.firstSession();
                 id != 0 && looked < MassCancels.ORDERS_PER_RECORD;
                 id = logins.nextOfAccount(id)) {
-            selection.of(close.side().sells() == 1 ? PLAIN_ASK : PLAIN_BID);
+            selection.of(isSought);
             looked += openOrders.selectOfSession(
                     close.account,
                     id,
@@ -124,6 +129,13 @@ final class DisplacedOrders {
         for (int index = from; index < to; index++) {
             cancels.cancel(rows[index], CancelReason.ReduceOnly);
         }
+    }
+
+    private boolean isSought(Order order) {
+        return !order.isWaiting()
+                && !order.isReduceOnly()
+                && order.side() == soughtSide
+                && released.isStopLoss(order) == seeksStopLosses;
     }
 
     private void setAsideSelection() {

@@ -109,7 +109,11 @@ public final class OrderEntry {
         if (refusal != null && reduceOnly && !mayRest && isBlockedByPlainOrders(ticket, quantity)) {
             // They would open a position once this order has closed it, so it can count as closing only if they go.
             breach.forget();
-            matching.charge(ticket, displaced.addPlain(ticket) / FollowUps.WORK_OF_A_MEETING);
+            int looked = displaced.addPlain(ticket, false);
+            if (isBlockedByPlainOrders(ticket, quantity)) {
+                looked += displaced.addPlain(ticket, true);
+            }
+            matching.charge(ticket, looked / FollowUps.WORK_OF_A_MEETING);
             refusal = risk.check(ticket, price, quantity, hold, true, false);
         }
         if (refusal == null) {

@@ -92,7 +92,15 @@ final class StopReleases implements FollowUp {
     /** Returns its work. */
     private int makeWay() {
         displaced.addReduceOnly(ticket, ticket.position.opposite(ticket.side()) - order.open());
-        return wouldDisplaceNeedlessly() || isBlockedByPlainOrders() ? displaced.addPlain(ticket) : 0;
+        if (!isObstructed()) {
+            return 0;
+        }
+        int work = displaced.addPlain(ticket, false);
+        return isObstructed() ? work + displaced.addPlain(ticket, true) : work;
+    }
+
+    private boolean isObstructed() {
+        return wouldDisplaceNeedlessly() || isBlockedByPlainOrders();
     }
 
     /** Other reduce-only orders may be stop-losses too, so they must not be cancelled for the sake of plain ones. */

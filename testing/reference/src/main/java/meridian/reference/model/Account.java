@@ -99,7 +99,7 @@ final class Account {
 
     List<Order> reduceOnlyFurthestFirst(Instrument instrument, Side side, long versionChangedAt) {
         return reduceOnlyOrders(instrument, side).stream()
-                .sorted(Comparator.comparing((Order order) -> order.isStopLoss && order.releasedAt > versionChangedAt)
+                .sorted(Comparator.comparing((Order order) -> order.isStopLossReleasedAfter(versionChangedAt))
                         .thenComparingLong(order -> order.buys() ? order.price : -order.price)
                         .thenComparing(Order.BY_ID.reversed()))
                 .toList();

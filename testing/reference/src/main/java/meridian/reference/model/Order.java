@@ -103,6 +103,10 @@ final class Order {
         return stage == Stage.WAITING;
     }
 
+    boolean isStopLossReleasedAfter(long sequence) {
+        return isStopLoss && releasedAt > sequence;
+    }
+
     boolean buys() {
         return side == Side.Buy;
     }

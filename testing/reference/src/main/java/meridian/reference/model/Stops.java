@@ -66,7 +66,10 @@ final class Stops {
             way.clearOfReduceOnlyBeyond(order.position.opposite(order.side), venue.versionChangedAt);
             if (isObstructed(order)) {
                 venue.count(order.mayRest() ? Case.WAY_MADE_FOR_RESTING_STOP : Case.WAY_MADE_FOR_IMMEDIATE_STOP);
-                way.clearOfPlainOrders();
+                way.clearOfPlainOrders(false, venue.versionChangedAt);
+                if (isObstructed(order)) {
+                    way.clearOfPlainOrders(true, venue.versionChangedAt);
+                }
             }
         }
         if (order.reduceOnly) {

@@ -110,7 +110,10 @@ final class Trading {
             return;
         }
         Way way = new Way(order);
-        way.clearOfPlainOrders();
+        way.clearOfPlainOrders(false, venue.versionChangedAt);
+        if (!order.position.isClosedBy(order.side, order.open)) {
+            way.clearOfPlainOrders(true, venue.versionChangedAt);
+        }
         charge(order.session, way.lookedAt / 10, Case.MEETINGS_CHARGED);
         boolean passed = false;
         try {

@@ -24,15 +24,16 @@ final class Way {
         }
     }
 
-    void clearOfPlainOrders() {
+    void clearOfPlainOrders(boolean stopLosses, long versionChangedAt) {
         List<Order> first = order.account.sessions.stream()
                 .flatMap(session -> session.ordersOn(order.instrument.id).sorted(Order.BY_ID))
                 .limit(Cancelling.MAX_PER_RECORD)
                 .toList();
         first.stream()
                 .filter(other -> other.side == order.side && other.stage == Order.Stage.ACTIVE && !other.reduceOnly)
+                .filter(other -> other.isStopLossReleasedAfter(versionChangedAt) == stopLosses)
                 .forEach(this::displace);
-        lookedAt = first.size();
+        lookedAt += first.size();
     }
 
     void clearOfReduceOnlyBeyond(long most, long versionChangedAt) {
