@@ -12,6 +12,9 @@ async function cancelAllSaysWhatAHaltedBookKeeps() {
   const cancelAll = (client) => patiently(() => client.cancelAllOrders(undefined, { type: 'spot' }));
   const open = async (client) => (await patiently(() => client.fetchOpenOrders(undefined, undefined, undefined, { type: 'spot' }))).map(({ id }) => id);
   await assert.rejects(cancelAll(trader), /170210.*HALT-USD/);
+  await assert.rejects(patiently(() => trader.cancelAllOrders(symbol)), /170210.*HALT-USD/);
+  await bystander.loadMarkets(true);
+  assert.deepEqual(await patiently(() => bystander.cancelAllOrders(symbol)), []);
   await cancelAll(bystander);
   assert.deepEqual([await open(trader), await open(bystander)], [[kept], []]);
 }

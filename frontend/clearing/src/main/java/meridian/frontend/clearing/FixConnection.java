@@ -134,9 +134,10 @@ final class FixConnection extends ClientConnection {
     }
 
     @Override
-    protected boolean replacesAnother() {
-        return !logon.isForRecovery()
-                && clearing.engine(claim().sessionId()).connections.size() == 1;
+    protected boolean isOwedAPlace() {
+        int others = clearing.engine(claim().sessionId()).connections.size();
+        // It will end the other, which may have died unnoticed. Nor may recovery keep a firm's engine out.
+        return !logon.isForRecovery() && (others == 1 || (others == 0 && !logon.isForOrders()));
     }
 
     @Override

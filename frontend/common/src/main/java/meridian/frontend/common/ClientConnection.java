@@ -95,8 +95,8 @@ public abstract class ClientConnection {
     /** In place of {@link #serve}, while a login is being checked. */
     protected void awaitVerdict(long nowNanos) {}
 
-    /** Whether its login will end the only other connection of its kind that its session has here. */
-    protected boolean replacesAnother() {
+    /** Whether it is let in even if its owner has as many connections here as it may. */
+    protected boolean isOwedAPlace() {
         return false;
     }
 
@@ -210,7 +210,7 @@ public abstract class ClientConnection {
 
     /** Counts this connection against the limits, once it has been admitted. Returns why it cannot, or null. */
     protected final String takePlace() {
-        String whyNot = frontEnd.port.takePlace(login.claim.sessionId(), login.verdict(), replacesAnother());
+        String whyNot = frontEnd.port.takePlace(login.claim.sessionId(), login.verdict(), isOwedAPlace());
         placed = whyNot == null;
         if (placed) {
             frontEnd.connections.removeStranger(this);

@@ -53,10 +53,10 @@ public final class ClientPort {
     /**
      * Counts one more connection of the session's account. Returns why it cannot, or null.
      *
-     * @param replaces whether it is about to end one that has a place, and may have died unnoticed
+     * @param isOwed whether the account's own limit does not apply
      */
-    synchronized String takePlace(int sessionId, LoginVerdict session, boolean replaces) {
-        if (!replaces && placesByOwner.get(owner(sessionId, session)) >= maxPerAccount) {
+    synchronized String takePlace(int sessionId, LoginVerdict session, boolean isOwed) {
+        if (!isOwed && placesByOwner.get(owner(sessionId, session)) >= maxPerAccount) {
             return (session.kind() == SessionKind.Trader ? "this account has " : "this session has ") + maxPerAccount
                     + " connections here already";
         }

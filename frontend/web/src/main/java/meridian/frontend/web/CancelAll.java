@@ -194,11 +194,10 @@ final class CancelAll {
                 });
     }
 
-    private boolean mayBeHarmless(RejectReason reason) {
+    private static boolean mayBeHarmless(RejectReason reason) {
         return ONLY_CANCELS.contains(reason)
                 || reason == RejectReason.UnknownOrder
-                || (reason == RejectReason.InstrumentNotOpen
-                        && !instruction.fields().has("symbol"));
+                || reason == RejectReason.InstrumentNotOpen;
     }
 
     /** They all remain, unless a query shows otherwise. */

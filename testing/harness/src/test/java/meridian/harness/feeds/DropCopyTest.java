@@ -614,7 +614,9 @@ class DropCopyTest extends DropCopyScene {
             venue.runUntil("the Logon", recovery::connected);
         }
 
+        firmsTarget = Fix.RECOVERY;
         new Firm(FIRM, PASSWORD, logon -> {}).expect("0 3 this session has 8 connections here already", "closed");
+        firmsTarget = Fix.VENUE;
         new Firm(OTHER_FIRM, PASSWORD, logon -> {}).expect("3 A");
     }
 

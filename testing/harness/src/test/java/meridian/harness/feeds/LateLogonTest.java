@@ -124,6 +124,17 @@ class LateLogonTest extends DropCopyScene {
     }
 
     @Test
+    void recoveryConnectionsDoNotKeepTheirSessionsEngineOut() {
+        firmsTarget = Fix.RECOVERY;
+        for (int others = 0; others < 8; others++) {
+            new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 30)).expect("1 A");
+        }
+
+        firmsTarget = Fix.VENUE;
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("3 A");
+    }
+
+    @Test
     void oneThatIsStillAwaitedIsToldOfTheOther() {
         Firm late = logOnBehindACut();
         new Firm(FIRM, PASSWORD, logon -> {}).expect("3 A");
