@@ -3,7 +3,7 @@
 ## The problem
 
 Several open bugs rested on the claim that no fix can exist. Such a claim had been wrong for [BC1](800-testing-the-engine-behind-a-doubtful-reset.md), because it looked only at what the client sends unasked.
-So each was examined again, and had to meet three conditions.
+So each was examined again, against three conditions. [A second reading](#a-second-reading) says which cases meet them all.
 
 1. There are two histories whose clients both follow the manual, and the promises demand different answers in them.
 2. The venue receives the same bytes in both, at the same times, so no state of its own can differ.
@@ -37,6 +37,23 @@ Version 5 stays, because the resent order then executes only within the deadline
 **[RC7](bugs/RC7-a-resend-after-two-minutes-filled-again.md)** is a matter of counting. A state of b bits has at most 2^b values, and more sets of tags than that can have been used, so two sets share a state. A tag that is in only one of them gets the wrong answer for the other.
 The SQL history has every tag, but it is optional and lags, and orders must be taken while it is down.
 
+## A second reading
+
+A later review checked each case except K17 against the three conditions and the manual. Only three meet all of them.
+
+| Bug | What is shown |
+|---|---|
+| X11, BK10 | No fix can exist while a session's numbers have no gaps and two programs may use it in turn |
+| X17 | No fix can exist while a replay must be refused |
+| RC6 | The first condition fails, because the manual says to mark such a resend. The other two hold, so the careless client can be protected only by refusing orders of the careful one |
+| TC4 | The first condition fails too, because the manual says to give each program its own SenderCompID. No venue can tell two programs with one name apart |
+| F3 | The first condition fails. A firm must drop duplicates anyway, so a repeat would be a right answer in both histories, and a fix can exist |
+| R3 | The venue cannot protect such a client, but it could refuse it. That would shut out every stock client that the released manual allows on loopback or behind a proxy |
+| RC7 | The count holds only for a state of bounded size that never refuses a new tag. An index of all tags on every replica's disk would mend it, until those disks were full |
+
+For F3, the venue would repeat reports whenever an engine gap-fills numbers that the venue has not seen. An engine does not say how far it has read, and may reject any report of a resend, so nothing now bounds how many.
+The core would have to keep a receipt for each session, and most failovers would repeat everything since that. It has not been built, because a firm already finds the hole by its report numbers and can fetch the report.
+
 ## The result
 
-BC1 failed the third condition, so its engine is now asked. The others stay open, each with the choice that its page describes.
+BC1 failed the third condition, so its engine is now asked. The others stay open. F3, R3 and RC7 do so by choice, for the costs above.

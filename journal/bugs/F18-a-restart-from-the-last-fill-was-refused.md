@@ -18,12 +18,12 @@ The receipts of a `LIFELONG` connection, which the library's is, end at its last
 
 What follows that report is kept for a day. After that the venue could not say whether it had been heartbeats or reports, and refused. Now each message of a clearing stream says how many numbers lie between it and the last report
 (`sinceLastReport`). When a resend begins at a number that has expired, the front end reads the oldest message that is left. If that shows that no report has gone, one gap fill covers them all (`ExpiredNumbers`). This holds for any engine.
-A repeat of a rejected report counts as a report.
+A repeat that has expired is gap-filled too, since its report is older still. A later review asked whether that skips a repeat which an absent node still has. It can, but only once an archive has dropped the repeat, which it does only after the retention period. The firm then sees a hole in its report numbers.
 
 ## Test
 
 `DropCopyTest.theArchiveIsToldWhatAFirmThatIsStillThereHasBeenSent` demanded a receipt beyond the last fill, which was the bug. It now demands one that ends exactly there, and failed before.
-So did `aFirmWhoseLastFillIsOlderThanTheArchiveStartsAgainFromIt`, and three of the four cases after it. The other shows that a repeat is never passed over.
+So did `aFirmWhoseLastFillIsOlderThanTheArchiveStartsAgainFromIt`, and three of the four cases after it. `aRepeatThatHasExpiredWithItsReportStopsNoEngine` covers repeats.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # F3: A report that a firm's engine rejected was lost, and the venue said nothing
 
-Status: partly fixed. A report is not repeated if its front end dies just then. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows why no whole fix can exist.
+Status: partly fixed. A report is not repeated if its front end dies just then. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) says what a whole fix would cost.
 
 Found by: a model's review of market data, queries and drop copy, at c2afe8e.
 
@@ -36,7 +36,7 @@ A third review found three more ways to lose a rejection, and they are mended:
 A review of that fix, on real processes, found that an old rejection holds up the search while a replica that may have its report is away. The connection's receipts meanwhile let the archive drop what the search had yet to read, and it then gave up.
 No receipt is now passed on during a search (`DropCopyTest.noReceiptIsPassedOnWhileAResentRejectIsLookedInto`, which failed before). The repeat still waits for that replica.
 
-## Why the rest cannot be fixed
+## Why a loss and a duplicate cannot both be avoided
 
 If the front end dies, or the connection breaks, before a session's Reject has been sequenced, the report is not repeated. Take two histories, in which the venue sends report N and then loses the front end with all that the firm has sent since.
 

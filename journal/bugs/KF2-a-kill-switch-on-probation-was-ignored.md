@@ -16,6 +16,11 @@ Once the engine had gone, `Probation` passed on only heartbeats and requests. An
 
 Every kept message goes through the session layer, as on a connection that is open.
 
+## If the front end dies first
+
+A later review asked what happens if the front end dies after its answer, and before the Logon is sequenced again. Neither the reset nor the cancel then takes effect. That breaks no promise: the cancel had no report, and any request that a front end has not passed on dies with it.
+The manual tells the engine to reset again, which `LateLogonTest.ifItsFrontEndDiesFirstNothingHasChangedAndItResetsAgain` shows to work.
+
 ## Test
 
 The last case of `FixDisconnectTest.evenIfItHasOnlyJustLoggedOn`.

@@ -1,6 +1,6 @@
 # R3: A bit that flipped in a snapshotter's memory reached a client as a wrong fill
 
-Status: partly fixed. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows why no whole fix can exist.
+Status: partly fixed. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) says what a whole fix would cost.
 
 Found by: a model's review of replicas and delivery, at c2afe8e.
 

@@ -1,6 +1,6 @@
 # RC7: A resend after two minutes was filled again
 
-Status: partly fixed. A request that is made afresh makes a second order once its tag is five minutes old and is not among [those that its session keeps](../../docs/tags.md#tags). [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows why no whole fix can exist.
+Status: partly fixed. A request that is made afresh makes a second order once its tag is five minutes old and is not among [those that its session keeps](../../docs/tags.md#tags). [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) says what a whole fix would cost.
 
 Found by: the outside test of the whole cluster under faults, and before that as X16.
 

@@ -205,8 +205,7 @@ final class CancelAll {
         if (doubtful.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
-        Set<Integer> books =
-                doubtful.stream().map(attempt -> attempt.target().bookId()).collect(toSet());
+        Set<Integer> books = booksOf(doubtful.stream());
         return trading.queries()
                 .ask(
                         instruction.key(),
@@ -233,15 +232,18 @@ final class CancelAll {
     }
 
     private void giveUpIfOnlyClosedBooksAre(List<Attempt> left) {
-        if (!left.isEmpty()
-                && left.stream().allMatch(attempt -> attempt.wasRejectedAs(RejectReason.InstrumentNotOpen))) {
-            String symbols = left.stream()
-                    .map(attempt ->
-                            trading.markets().withId(attempt.target().bookId()).symbol())
-                    .distinct()
+        // Over its rate, a session may hear the true reason for only one of a book's cancels.
+        Set<Integer> closed = booksOf(left.stream().filter(attempt -> attempt.wasRejectedAs(RejectReason.InstrumentNotOpen)));
+        if (!closed.isEmpty() && closed.equals(booksOf(left.stream()))) {
+            String symbols = closed.stream()
+                    .map(bookId -> trading.markets().withId(bookId).symbol())
                     .collect(joining(", "));
             answer.completeExceptionally(Rejections.ordersRemainOn(symbols).with(result()));
         }
+    }
+
+    private static Set<Integer> booksOf(Stream<Attempt> attempts) {
+        return attempts.map(attempt -> attempt.target().bookId()).collect(toSet());
     }
 
     private JsonObject result() {

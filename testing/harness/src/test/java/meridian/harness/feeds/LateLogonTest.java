@@ -108,6 +108,25 @@ class LateLogonTest extends DropCopyScene {
     }
 
     @Test
+    void ifItsFrontEndDiesFirstNothingHasChangedAndItResetsAgain() {
+        venue.stepVenueTimeToo();
+        firmsTarget = Fix.ORDERS;
+        resetSentAt(venue.epochNanos() + HOURS.toNanos(1));
+        Firm first = resetSentAt(venue.epochNanos());
+        first.expect("1 A", "2 1 RESET");
+        first.send(Fix.HEARTBEAT, answer -> answer.text(Tag.TEST_REQ_ID, "RESET"));
+        venue.restartFrontEnds();
+        first.expect("closed");
+        assertThat(logonsAccepted()).isOne();
+
+        Firm second = resetSentAt(venue.epochNanos());
+        second.expect("1 A", "2 1 RESET");
+        second.send(Fix.HEARTBEAT, answer -> answer.text(Tag.TEST_REQ_ID, "RESET"));
+        second.send(Fix.TEST_REQUEST, test -> test.text(Tag.TEST_REQ_ID, "next"));
+        second.expect("3 0 next");
+    }
+
+    @Test
     void oneThatReplacesADeadConnectionNeedsNoPlaceOfItsOwn() {
         Firm dead = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 30));
         dead.expect("3 A");
