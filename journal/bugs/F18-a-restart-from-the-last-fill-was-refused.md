@@ -18,7 +18,7 @@ The receipts of a `LIFELONG` connection, which the library's is, end at its last
 
 What follows that report is kept for a day. After that the venue could not say whether it had been heartbeats or reports, and refused. Now each message of a clearing stream says how many numbers lie between it and the last report
 (`sinceLastReport`). When a resend begins at a number that has expired, the front end reads the oldest message that is left. If that shows that no report has gone, one gap fill covers them all (`ExpiredNumbers`). This holds for any engine.
-A repeat that has expired is gap-filled too, since its report is older still. A later review asked whether that skips a repeat which an absent node still has. It can, but only once an archive has dropped the repeat, which it does only after the retention period. The firm then sees a hole in its report numbers.
+A repeat that has expired is gap-filled too, since its report is older still. That can skip one which an absent node still has ([FY3](FY3-a-repeat-that-an-absent-archive-has-is-skipped.md)).
 
 ## Test
 

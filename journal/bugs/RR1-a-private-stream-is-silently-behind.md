@@ -1,6 +1,6 @@
 # RR1: An account's WebSocket stream could be behind without limit, and said nothing
 
-Status: partly fixed. It is closed at 4 s, where promise 133 says two.
+Status: partly fixed. One that stops altogether is closed after 4 s, where promise 133 says two.
 
 Found by: reading, during the work on [X39](X39-feeds-fall-behind-in-a-crash.md).
 
@@ -14,15 +14,15 @@ Nothing compared the stream's venue time with a clock.
 
 ## Fix
 
-The server now does, and closes the stream once it has lost 4 s, or 8 s while it changes front ends.
+The server now does, and closes the stream as soon as a report shows that it has lost 1.9 s. Without a report it waits until the loss may be 4 s, or 8 s while it changes front ends.
 
 ## Test
 
-`StreamAgeTest`. Its case `withinTwoSeconds` is expected to fail.
+`StreamAgeTest.aStreamThatKeepsComingEverLaterIsEnded`. `soIsOneThatStopsForTwoSeconds` is expected to fail.
 
 ## Cost
 
-An outage of over 2 to 4 s closes private streams, where it took 6 to 8.
+An outage of over 1.9 to 4 s closes private streams, where it took 6 to 8.
 
 ## Still open
 

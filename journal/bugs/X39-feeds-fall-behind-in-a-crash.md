@@ -31,4 +31,4 @@ Nothing here makes a node faster, and `target.toml` has not been run again. A re
 A stock FIX engine is not told while no front end reaches a replica or a leader. Only its heartbeats stop, as when the venue has stopped, and [F10](F10-subscribers-were-sent-away-with-nowhere-to-go.md) decided that it stays then.
 `LateReadersTest.andIfNoFrontEndReachesAnything` is expected to fail.
 
-In one outside test, after paused front ends woke, 1,100 messages of each view came over 2.3 s late before any notice. That has not been looked into.
+In one outside test, after paused front ends woke, 1,100 messages of each view came over 2.3 s late before any notice. Three simulated pauses of 3 to 4 s did not show it. By reading, a subscriber's lag leaves out what `Feeds` is still gathering, so `available` may overtake a backlog that is read in the same cycle as the answer about the lag.

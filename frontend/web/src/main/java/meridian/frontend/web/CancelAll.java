@@ -233,7 +233,8 @@ final class CancelAll {
 
     private void giveUpIfOnlyClosedBooksAre(List<Attempt> left) {
         // Over its rate, a session may hear the true reason for only one of a book's cancels.
-        Set<Integer> closed = booksOf(left.stream().filter(attempt -> attempt.wasRejectedAs(RejectReason.InstrumentNotOpen)));
+        Set<Integer> closed =
+                booksOf(left.stream().filter(attempt -> attempt.wasRejectedAs(RejectReason.InstrumentNotOpen)));
         if (!closed.isEmpty() && closed.equals(booksOf(left.stream()))) {
             String symbols = closed.stream()
                     .map(bookId -> trading.markets().withId(bookId).symbol())

@@ -4,6 +4,9 @@ import java.util.concurrent.TimeUnit;
 
 /** How much the venue time of an account's stream has lost against this server's clock, since the stream was at its promptest. */
 final class StreamAge {
+    /** For a lag that a report has shown. */
+    private static final long MOST_LOST_NANOS = TimeUnit.MILLISECONDS.toNanos(1_900);
+
     /** A quiet account's progress is reported only every 2 s, and may then be 2 s late. */
     private static final long LATE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
@@ -35,6 +38,7 @@ final class StreamAge {
     }
 
     boolean isLate(long nowNanos) {
-        return lostNanos + (nowNanos - heardNanos) > (awaitsFirstWord ? FIRST_WORD_NANOS : LATE_NANOS);
+        return lostNanos > MOST_LOST_NANOS
+                || lostNanos + (nowNanos - heardNanos) > (awaitsFirstWord ? FIRST_WORD_NANOS : LATE_NANOS);
     }
 }

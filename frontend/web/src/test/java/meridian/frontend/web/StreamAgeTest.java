@@ -14,15 +14,17 @@ class StreamAgeTest {
 
     @Test
     void aStreamThatKeepsComingEverLaterIsEnded() {
-        assertThat(lagMillisWhenEnded()).isBetween(2_000L, 4_100L);
+        assertThat(lagMillisWhenEnded()).isBetween(1_900L, 2_000L);
     }
 
     @Test
     @ExpectedToFail(
-            value = "RR1: an account's stream is ended only when it is 4 s behind",
+            value = "RR1: an account's stream that stops is ended only after 4 s",
             withExceptions = AssertionError.class)
-    void withinTwoSeconds() {
-        assertThat(lagMillisWhenEnded()).isLessThanOrEqualTo(2_000);
+    void soIsOneThatStopsForTwoSeconds() {
+        age.onProgress(VENUE_NANOS, 0);
+
+        assertThat(age.isLate(MILLISECONDS.toNanos(2_000))).isTrue();
     }
 
     @Test

@@ -17,6 +17,7 @@ import meridian.protocol.fix.Tag;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyTest extends DropCopyScene {
     @Test
@@ -78,6 +79,27 @@ class DropCopyTest extends DropCopyScene {
         venue.replicas.forEach(replica -> replica.oldestRetained = 1);
         venue.run(300);
         assertThat(firm.heard).first().asString().startsWith("2 ").doesNotStartWith("2 4");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "FY3: nothing that is left tells a repeat from a heartbeat",
+            withExceptions = AssertionError.class)
+    void andSoIsARepeat() {
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        firm.reject(1, 99);
+        firm.expect("4 BA repeat Deposit");
+        venue.trade(10, 11, 1, MID, 1);
+        venue.replicas.forEach(replica -> replica.oldestRetained = 5);
+        venue.replicas.forEach(replica -> replica.lacksAnArchive = true);
+        venue.restartFrontEnds();
+        Firm returned = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 4));
+        venue.run(700);
+
+        venue.replicas.forEach(replica -> replica.oldestRetained = 1);
+        venue.run(300);
+        assertThat(returned.heard).contains("4 BA again repeat Deposit");
     }
 
     @Test
