@@ -29,6 +29,10 @@ A trader who cannot cancel is worse off than one whose password can be tried a t
 The other ports had the same lockout, and commands ask for reference data before they halt a market. There an operator's login now waits for one second, and is then judged.
 So does any login from the address where its session last logged in at that port (`StrangersTest.norATraderFromAPortWhereItHasLoggedInFromThere`, which failed before).
 
+## Tried: judging every login after four seconds
+
+[That](../../experiments/stricter-guards) lets the owner into a port that has never seen her. But 20 of 20 parallel guesses were then answered within 4.5 s, where the limit allows five, so it was not kept.
+
 ## Test
 
 `StrangersTest.guessesMadeAtOnceAreStillAnsweredOneASecond` and `aGuesserAtTheOperatorsAddressDoesNotKeepHerFromThePortForQueries`, in the harness. `LoginTest.aGuesserAtTheOwnersAddressDoesNotKeepHerOutOfAnotherFrontEnd`.
