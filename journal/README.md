@@ -418,6 +418,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [801](801-a-secret-in-the-passwords-hashes.md) A secret in the passwords' hashes
 - [802](802-answers-that-depend-on-what-the-venue-cannot-see.md) Answers that depend on what the venue cannot see
 - [840](840-every-first-reproduction-again.md) Every first reproduction, run again
+- [850](850-leads-left-at-0.5.0.md) Leads that were left at 0.5.0
 
 ## Bugs
 
@@ -443,6 +444,9 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X38](bugs/X38-the-backlog-after-an-outage-is-late.md) The backlog after an outage is late
 - [X42](bugs/X42-two-silent-addresses-delay-a-stock-engine.md) Two silent addresses make a stock engine's drop copy late
 - [X44](bugs/X44-tests-that-failed-once.md) Some tests have failed once on a starved machine
+- [CY2](bugs/CY2-an-old-web-server-and-a-new-reason.md) A web server of 0.4.0 cannot read a reason of version 5
+- [FY3](bugs/FY3-a-repeat-that-an-absent-archive-has-is-skipped.md) A repeat that only an absent archive has is gap-filled
+- [RZ1](bugs/RZ1-a-plain-stop-cancelled-a-stop-loss.md) A stop that was not reduce-only cancelled a stop-loss that was
 
 ### Partly fixed
 
@@ -491,6 +495,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
 - [SY1](bugs/SY1-a-put-back-at-the-site-that-a-move-had-left.md) A put-back at the site that a move had left displaced the venue
+- [CY1](bugs/CY1-a-plain-stop-loss-went-with-other-plain-orders.md) A stop-loss that is not reduce-only was cancelled with other plain orders
 
 ### Fixed
 
@@ -976,3 +981,5 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [KO3](bugs/KO3-the-old-site-put-back-the-new-sites-records.md) The old site put back the promoted site's records, and both sites led
 - [LD1](bugs/LD1-a-flipped-bit-left-a-part-sound.md) A test's flipped bit could leave a backup sound
 - [SY2](bugs/SY2-expired-output-failed-a-restore.md) Damage to expired output failed a restore
+- [FY1](bugs/FY1-recovery-kept-an-engine-out.md) A firm's recovery connections kept its engine out
+- [FY2](bugs/FY2-cancel-all-of-one-halted-book.md) A `cancel-all` of one halted book failed even if nothing was open
