@@ -70,7 +70,7 @@ class AddingAStandby {
                 .set(Setting.INITIAL_RETENTION_S, 30)
                 .set(Setting.RETAIN_MESSAGES, 10_000)
                 .set(Setting.SNAPSHOT_EVERY_MESSAGES, 4_000);
-        Distribution older = Distribution.at(OldCluster.builtBy("../../.ci/old-release", "last-version"));
+        Distribution older = Distribution.at(OldCluster.builtBy("../../.ci/old-release", "previous"));
         east = LocalCluster.create(layout, node -> LAUNCH.with(older));
         east.form(Set.of());
         east.awaitReady(PATIENCE);

@@ -158,7 +158,7 @@ class ReleaseUpgradeTest {
         String named = System.getProperty("upgrade.old");
         return named != null
                 ? named
-                : OldCluster.builtBy("../../.ci/old-release", "last-version").toString();
+                : OldCluster.builtBy("../../.ci/old-release", "previous").toString();
     }
 
     private void start(Path directory, String olderRelease) throws IOException {

@@ -2,6 +2,7 @@ package meridian.core;
 
 import static meridian.reference.generate.SequenceGenerator.VERSION_FIVE;
 import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
+import static meridian.reference.generate.SequenceGenerator.VERSION_SIX;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
@@ -30,8 +31,12 @@ class CoreFuzzTest {
     private static final int HEADER = MessageHeaderEncoder.ENCODED_LENGTH;
     private static final int OPENING_RECORDS = 2_000;
     private static final int CHOICE_BYTES = 4_000;
-    private static final List<Opening> OPENINGS =
-            List.of(opening(3), opening(VERSION_FOUR + 1), opening(VERSION_FOUR + 3), opening(VERSION_FIVE + 1));
+    private static final List<Opening> OPENINGS = List.of(
+            opening(3),
+            opening(VERSION_FOUR + 1),
+            opening(VERSION_FOUR + 3),
+            opening(VERSION_FIVE + 1),
+            opening(VERSION_SIX + 1));
 
     private record Opening(byte[] snapshot, Tape.Player rest) {}
 

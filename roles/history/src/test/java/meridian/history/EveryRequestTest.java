@@ -50,9 +50,9 @@ class EveryRequestTest {
     void theRowsAddUpToTheCoresBalancesPositionsAndOpenOrders() throws SQLException {
         Set<Integer> cargoes = new HashSet<>();
         Set<String> seen = new HashSet<>();
-        for (int seed = 1; seed <= 8; seed++) {
-            GeneratedVenue venue = new GeneratedVenue(
-                    seed > 4 ? SequenceGenerator.VERSION_FIVE + seed : seed, RECORDS, true, Feature.values());
+        for (int seed = 1; seed <= 12; seed++) {
+            int offset = seed > 8 ? SequenceGenerator.VERSION_SIX : seed > 4 ? SequenceGenerator.VERSION_FIVE : 0;
+            GeneratedVenue venue = new GeneratedVenue(offset + seed, RECORDS, true, Feature.values());
             Database database = database("seed-" + seed);
             Core core = write(venue, database, 0, RECORDS);
 

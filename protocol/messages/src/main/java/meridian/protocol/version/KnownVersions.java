@@ -194,7 +194,9 @@ public final class KnownVersions {
             // A parent's block.
             .withState("subAccount.blockedWithParent");
 
-    public static final ClusterVersions ALL = new ClusterVersions(new ClusterVersion(3, 2), FOUR, FIVE);
+    private static final ClusterVersion SIX = new ClusterVersion(6, 2);
+
+    public static final ClusterVersions ALL = new ClusterVersions(new ClusterVersion(3, 2), FOUR, FIVE, SIX);
 
     private KnownVersions() {}
 }

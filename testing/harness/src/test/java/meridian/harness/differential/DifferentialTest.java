@@ -37,7 +37,10 @@ class DifferentialTest {
             Case.LIMITS_BEYOND_BUDGET);
 
     private static final Set<Case> OF_VERSION_FIVE =
-            EnumSet.range(Case.LOGON_WITHOUT_ACCESS, Case.values()[Case.values().length - 1]);
+            EnumSet.range(Case.LOGON_WITHOUT_ACCESS, Case.REJECTED_RECORD_IS_READ);
+
+    private static final Set<Case> OF_VERSION_SIX =
+            EnumSet.complementOf(EnumSet.range(Case.values()[0], Case.REJECTED_RECORD_IS_READ));
 
     private final Map<Enum<?>, Long> reached = new ConcurrentHashMap<>();
     private final LongAdder records = new LongAdder();
@@ -68,7 +71,8 @@ class DifferentialTest {
                                     && !RARE.contains(value)
                                     && value != RejectReason.VenueRestarted
                                     && value != CancelReason.VenueRestarted
-                                    && !OF_VERSION_FIVE.contains(value)))
+                                    && !OF_VERSION_FIVE.contains(value)
+                                    && !OF_VERSION_SIX.contains(value)))
                     .as("what the generator never reached")
                     .isEmpty();
         }
@@ -82,6 +86,14 @@ class DifferentialTest {
         assertThat(reached.keySet())
                 .containsAll(OF_VERSION_FIVE)
                 .contains(RejectReason.VenueRestarted, CancelReason.VenueRestarted);
+    }
+
+    @Test
+    void theyAlsoDoUnderVersionSix() {
+        duel(SequenceGenerator.VERSION_SIX, EnumSet.allOf(Feature.class));
+
+        OF_VERSION_SIX.forEach(value -> System.out.printf("%,13d %s%n", reached.getOrDefault(value, 0L), value));
+        assertThat(reached.keySet()).containsAll(OF_VERSION_SIX);
     }
 
     /** Of all the seeds that fail, it reports the one that does so soonest. */

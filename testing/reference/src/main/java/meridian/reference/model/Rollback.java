@@ -27,7 +27,7 @@ final class Rollback {
     void finish(int earlierVersion) {
         if (earlierVersion == Governance.FIRST_VERSION) {
             leaveVersionFour();
-        } else {
+        } else if (earlierVersion == 4) {
             venue.instruments.values().stream()
                     .filter(book -> book.auction != null && book.auction.count != null)
                     .forEach(book -> book.auction.count.forgetWhatIsHidden());
@@ -37,7 +37,13 @@ final class Rollback {
                 session.logonSendingTime = 0;
                 session.overtakenLag = 0;
             });
+        } else {
+            leaveVersionSix();
         }
+    }
+
+    private void leaveVersionSix() {
+        venue.count(Case.ROLLED_BACK_FROM_SIX);
     }
 
     private void leaveVersionFour() {
