@@ -168,6 +168,7 @@
       <validValue name="Replayed" sinceVersion="4">84</validValue>
       <validValue name="TooManySubAccounts" sinceVersion="4">100</validValue>
       <validValue name="VenueRestarted" sinceVersion="5">101</validValue>
+      <validValue name="TagForgotten" sinceVersion="6">102</validValue>
     </enum>
     <enum name="LogonBar" encodingType="uint8" sinceVersion="5">
       <validValue name="None" sinceVersion="5">0</validValue>
@@ -252,6 +253,7 @@
       <validValue name="None">0</validValue>
       <validValue name="Stop">1</validValue>
       <validValue name="TakeProfit">2</validValue>
+      <validValue name="Either" sinceVersion="6">3</validValue>
     </enum>
     <enum name="TriggerSource" encodingType="uint8">
       <validValue name="Mark">0</validValue>
@@ -377,6 +379,7 @@
     <field name="toAccountId" id="3" type="int32"/>
     <field name="assetId" id="4" type="int16"/>
     <field name="amount" id="5" type="int64"/>
+    <field name="reference" id="6" type="int64" sinceVersion="6"/>
   </sbe:message>
   <sbe:message name="SetProtection" id="10" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -393,6 +396,12 @@
   <!-- What a front end sequences in place of a new order or a replace that it could not admit in time. -->
   <sbe:message name="Shed" id="5">
     <field name="clientOrderId" id="1" type="int64"/>
+  </sbe:message>
+
+  <!-- The same for an order with a tag, so that its rejection is final for that tag. -->
+  <sbe:message name="ShedTagged" id="13" sinceVersion="6">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="tag" id="2" type="OrderTag"/>
   </sbe:message>
 
   <!-- Requests from operators and price feeds. -->
@@ -769,6 +778,7 @@
     <field name="detail" id="5" type="int64"/>
     <field name="allowed" id="6" type="int64" sinceVersion="4"/>
     <field name="actual" id="7" type="int64" sinceVersion="4"/>
+    <field name="finalForTag" id="8" type="Flag" sinceVersion="6"/>
   </sbe:message>
   <sbe:message name="OrderAccepted" id="103">
     <field name="sequence" id="1" type="int64"/>

@@ -184,7 +184,8 @@ public final class TraderClient implements AutoCloseable {
                         .fromAccountId(fromAccountId)
                         .toAccountId(toAccountId)
                         .assetId(int16(assetId))
-                        .amount(amount));
+                        .amount(amount)
+                        .reference(0));
     }
 
     /** Has all the session's orders cancelled unless this is called again within that time, from 500 ms to 10 minutes. Zero turns it off. */

@@ -395,8 +395,9 @@ final class Routes {
     }
 
     private void routeTreasury() {
-        route(
+        routeExtended(
                 MoveFundsDecoder.TEMPLATE_ID,
+                MoveFundsDecoder.referenceEncodingOffset(),
                 MoveFundsDecoder.BLOCK_LENGTH,
                 bit(SessionKind.Trader),
                 withDone(input.bind(new MoveFundsDecoder()::wrap), request -> treasury.onMoveFunds(session, request)));

@@ -49,7 +49,7 @@ final class StopEntry {
         if (request.triggerKind() == TriggerKind.None) {
             return request.triggerSource() == TriggerSource.Mark && request.triggerPrice() == 0;
         }
-        return Input.isValid(request.triggerKind(), TriggerKind.SBE_UNKNOWN)
+        return (request.triggerKind() == TriggerKind.Stop || request.triggerKind() == TriggerKind.TakeProfit)
                 && Input.isValid(request.triggerSource(), TriggerSource.SBE_UNKNOWN)
                 && request.timeInForce() != TimeInForce.PostOnly
                 && request.timeInForce() != TimeInForce.FillOrKill

@@ -146,7 +146,8 @@ final class Encoder {
                 .int8(RejectedEncoder.reasonEncodingOffset(), small(head))
                 .int64(RejectedEncoder.detailEncodingOffset(), next())
                 .int64(RejectedEncoder.allowedEncodingOffset(), next())
-                .int64(RejectedEncoder.actualEncodingOffset(), next());
+                .int64(RejectedEncoder.actualEncodingOffset(), next())
+                .int8(RejectedEncoder.finalForTagEncodingOffset(), wide(head));
     }
 
     private void added(long head) {

@@ -52,6 +52,7 @@ import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.SetLimitsEncoder;
 import meridian.protocol.sbe.SetProtectionEncoder;
 import meridian.protocol.sbe.SetRolesEncoder;
+import meridian.protocol.sbe.ShedTaggedEncoder;
 import meridian.protocol.sbe.StartAuctionEncoder;
 import meridian.protocol.sbe.StopReplacedEncoder;
 import meridian.protocol.sbe.SubAccountReportEncoder;
@@ -194,7 +195,15 @@ public final class KnownVersions {
             // A parent's block.
             .withState("subAccount.blockedWithParent");
 
-    private static final ClusterVersion SIX = new ClusterVersion(6, 2);
+    private static final ClusterVersion SIX = new ClusterVersion(6, 2)
+            // Final outcomes under a tag or a reference.
+            .withMessage(ShedTaggedEncoder.TEMPLATE_ID)
+            .withFields(RejectedEncoder.TEMPLATE_ID, RejectedEncoder.finalForTagEncodingOffset())
+            .withFields(MoveFundsEncoder.TEMPLATE_ID, MoveFundsEncoder.referenceEncodingOffset())
+            .withState("orderTag.renamedUnderSix")
+            .withState("tagPage")
+            .withState("tagHorizon")
+            .withState("tagMemory");
 
     public static final ClusterVersions ALL = new ClusterVersions(new ClusterVersion(3, 2), FOUR, FIVE, SIX);
 

@@ -71,6 +71,7 @@ class DifferentialTest {
                                     && !RARE.contains(value)
                                     && value != RejectReason.VenueRestarted
                                     && value != CancelReason.VenueRestarted
+                                    && value != RejectReason.TagForgotten
                                     && !OF_VERSION_FIVE.contains(value)
                                     && !OF_VERSION_SIX.contains(value)))
                     .as("what the generator never reached")

@@ -92,6 +92,7 @@ final class ExtendedOrders {
             return request.triggerPrice() == 0 && request.triggerSource() == TriggerSource.Mark;
         }
         return Numbers.isKnown(request.triggerKind())
+                && request.triggerKind() != TriggerKind.Either
                 && Numbers.isKnown(request.triggerSource())
                 && request.timeInForce() != TimeInForce.PostOnly
                 && request.timeInForce() != TimeInForce.FillOrKill

@@ -13,6 +13,7 @@ import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.MoveFundsDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
@@ -42,6 +43,7 @@ final class Layouts {
                 ClearingLogonDecoder.TEMPLATE_ID,
                 ClearingLogonDecoder.resetsEncodingOffset(),
                 ClearingLogonDecoder.firstUnseenEncodingOffset());
+        appended(MoveFundsDecoder.TEMPLATE_ID, MoveFundsDecoder.referenceEncodingOffset());
         appended(ClearingResumeDecoder.TEMPLATE_ID, ClearingResumeDecoder.toldOfLossEncodingOffset());
         appended(SetInstrumentStatusDecoder.TEMPLATE_ID, SetInstrumentStatusDecoder.expectedStatusEncodingOffset());
         appended(SetLimitsDecoder.TEMPLATE_ID, SetLimitsDecoder.keepsLowerQuantityEncodingOffset());
@@ -83,6 +85,15 @@ final class Layouts {
         return switch (version) {
             case 3 -> inVersionThree(message);
             case 4 -> inVersionFour(message);
+            case 5 -> inVersionFive(message);
+            default -> message.sbeBlockLength();
+        };
+    }
+
+    private static int inVersionFive(MessageFlyweight message) {
+        return switch (message.sbeTemplateId()) {
+            case RejectedDecoder.TEMPLATE_ID -> RejectedDecoder.finalForTagEncodingOffset();
+            case MoveFundsDecoder.TEMPLATE_ID -> MoveFundsDecoder.referenceEncodingOffset();
             default -> message.sbeBlockLength();
         };
     }
@@ -99,7 +110,7 @@ final class Layouts {
             case OrderFilledDecoder.TEMPLATE_ID -> OrderFilledDecoder.notionalEncodingOffset();
             case LiquidateDecoder.TEMPLATE_ID -> LiquidateDecoder.lineEncodingOffset();
             case ClearingResumeDecoder.TEMPLATE_ID -> ClearingResumeDecoder.toldOfLossEncodingOffset();
-            default -> message.sbeBlockLength();
+            default -> inVersionFive(message);
         };
     }
 

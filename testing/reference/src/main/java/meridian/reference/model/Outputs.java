@@ -97,7 +97,8 @@ final class Outputs {
                         .reason(rejection.reason)
                         .detail(rejection.detail)
                         .allowed(rejection.allowed)
-                        .actual(rejection.actual));
+                        .actual(rejection.actual)
+                        .finalForTag(Flag.No));
         fix.rejected(session, rejection.reason);
     }
 
