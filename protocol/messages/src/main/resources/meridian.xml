@@ -676,6 +676,10 @@
     <field name="recordSequence" id="1" type="int64"/>
     <field name="timelineId" id="2" type="int64" description="That of the record"/>
   </sbe:message>
+  <!-- From a matching replica of the site that leads, while the witnesses are at the other. -->
+  <sbe:message name="MoveWitnesses" id="95" sinceVersion="6">
+    <field name="witnesses" id="1" type="NodeIds"/>
+  </sbe:message>
   <sbe:message name="SnapshotMarker" id="64">
     <field name="previousMarker" id="1" type="int64"/>
   </sbe:message>

@@ -14,6 +14,7 @@ import meridian.protocol.sbe.FenceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.LoginDecoder;
+import meridian.protocol.sbe.MoveWitnessesDecoder;
 import meridian.protocol.sbe.NodeActionDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.ProceedDecoder;
@@ -37,6 +38,7 @@ final class NodeRecords {
     private final GenesisDecoder genesis;
     private final NodeAliveDecoder alive;
     private final FenceDecoder fence;
+    private final MoveWitnessesDecoder moveWitnesses;
     private final DiskReportDecoder diskReport;
     private final SnapshotMarkerDecoder marker;
     private final LiquidateDecoder liquidate;
@@ -57,6 +59,7 @@ final class NodeRecords {
         genesis = input.bind(new GenesisDecoder()::wrap);
         alive = input.bind(new NodeAliveDecoder()::wrap);
         fence = input.bind(new FenceDecoder()::wrap);
+        moveWitnesses = input.bind(new MoveWitnessesDecoder()::wrap);
         diskReport = input.bind(new DiskReportDecoder()::wrap);
         marker = input.bind(new SnapshotMarkerDecoder()::wrap);
         riskAlive = input.bind(new RiskAliveDecoder()::wrap);
@@ -98,6 +101,8 @@ final class NodeRecords {
             admin.control().onSnapshotMarker(marker);
         } else if (input.isWhole(FenceDecoder.TEMPLATE_ID, FenceDecoder.BLOCK_LENGTH)) {
             state.fences.record(node, fence.firstDivergentSequence(), state.venue);
+        } else if (input.isWhole(MoveWitnessesDecoder.TEMPLATE_ID, MoveWitnessesDecoder.BLOCK_LENGTH)) {
+            admin.control().onMoveWitnesses(moveWitnesses);
         } else if (input.isWhole(DiskReportDecoder.TEMPLATE_ID, DiskReportDecoder.BLOCK_LENGTH)) {
             admin.control().onDiskReport(node, diskReport);
         } else if (input.isWhole(GenesisDecoder.TEMPLATE_ID, GenesisDecoder.retentionSecondsEncodingOffset())) {

@@ -11,6 +11,7 @@ import meridian.core.fixture.Trader;
 import meridian.core.view.TimelineView;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.MoveWitnessesEncoder;
 import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedEncoder;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,42 @@ class TimelinesTest {
 
         assertThat(old.core.control().witnesses()).containsExactly(Sender.NODE);
         assertThat(old.core.instrument(Exchange.SPOT).status()).isEqualTo(InstrumentStatus.Open);
+    }
+
+    @Test
+    void witnessesMoveOnlyToNodesOfWhichMostAreLiveAndTheBooksStayOpen() {
+        send.alive(21, 2);
+        moveWitnesses(send);
+        assertThat(exchange.core.control().witnesses()).containsExactly(Sender.NODE);
+
+        send.alive(23, 2);
+        moveWitnesses(send);
+        assertThat(exchange.core.control().witnesses()).containsExactly(21, 22, 23);
+        assertThat(exchange.core.instrument(Exchange.SPOT).status()).isEqualTo(InstrumentStatus.Open);
+
+        moveWitnesses(send);
+        assertThat(exchange.core.control().witnessesJustChanged()).isFalse();
+    }
+
+    @Test
+    void theyDoNotMoveBeforeVersionSix() {
+        Exchange old = Exchange.foundedOn(5);
+        old.send.alive(21, 2);
+        old.send.alive(23, 2);
+
+        moveWitnesses(old.send);
+
+        assertThat(old.core.control().witnesses()).containsExactly(Sender.NODE);
+    }
+
+    private static void moveWitnesses(Sender send) {
+        send.write(new MoveWitnessesEncoder()::wrapAndApplyHeader)
+                .witnesses(0, (short) 23)
+                .witnesses(1, (short) 21)
+                .witnesses(2, (short) 22)
+                .witnesses(3, (short) 21)
+                .witnesses(4, (short) 1024);
+        send.service(21);
     }
 
     private static void promote(Sender send) {

@@ -40,7 +40,7 @@ public final class Certifier implements StreamTail.AttestationHandler {
         changes.add(new Change(sequence, newWitnesses, false));
     }
 
-    /** The same for a promotion, whose witnesses take over at once. What the old ones have said of later numbers is of another history. */
+    /** The same for another site's witnesses, who take over at once. What the old ones have said of later numbers may be of another history. */
     public void witnessesPromoted(long sequence, int[] newWitnesses) {
         changes.add(new Change(sequence, newWitnesses, true));
     }

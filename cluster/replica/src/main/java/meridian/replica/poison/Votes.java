@@ -4,11 +4,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.MoveWitnessesDecoder;
 import meridian.protocol.sbe.RejectionVoteDecoder;
 import org.agrona.DirectBuffer;
 
@@ -18,6 +21,9 @@ public final class Votes {
 
     private final NavigableMap<Long, int[]> witnessesAfter = new TreeMap<>();
     private final Map<Long, Set<Integer>> voters = new HashMap<>();
+    /** Witnesses that take over at once may certify a record that those before them have never applied. */
+    private final NavigableSet<Long> moves = new TreeSet<>();
+
     private final LongUnaryOperator timelineAt;
 
     /** Votes on records up to that number are ignored. */
@@ -39,9 +45,14 @@ public final class Votes {
 
     /** Takes any node's record, and returns the record that it rejects, or {@link #NONE}. */
     public long count(long sequence, int nodeId, DirectBuffer payload, int offset, int length) {
+        if (length >= Envelope.HEADER_BYTES
+                && Envelope.templateId(payload, offset) == MoveWitnessesDecoder.TEMPLATE_ID) {
+            moves.add(sequence);
+        }
         long subject = subjectOf(payload, offset, length);
         if (subject <= witnessesAfter.firstKey()
                 || subject >= sequence
+                || !moves.subSet(subject, false, sequence, false).isEmpty()
                 || decode(payload, offset).timelineId() != timelineAt.applyAsLong(subject)) {
             return NONE;
         }

@@ -3,6 +3,7 @@ package meridian.replica.poison;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.MoveWitnessesEncoder;
 import meridian.protocol.sbe.RejectionVoteEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,19 @@ class VotesTest {
             assertThat(vote(witness, 10, TIMELINE)).isZero();
             assertThat(vote(witness, NOW + 1, TIMELINE)).isZero();
         }
+    }
+
+    @Test
+    void aVoteDoesNotCountOnceOtherWitnessesMayHaveCertifiedItsRecord() {
+        UnsafeBuffer move =
+                new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + MoveWitnessesEncoder.BLOCK_LENGTH]);
+        new MoveWitnessesEncoder().wrapAndApplyHeader(move, 0, new MessageHeaderEncoder());
+        votes.count(30, 104, move, 0, move.capacity());
+
+        assertThat(vote(1, 20, TIMELINE)).isZero();
+        assertThat(vote(2, 20, TIMELINE)).isZero();
+        assertThat(vote(1, 30, TIMELINE)).isZero();
+        assertThat(vote(2, 30, TIMELINE)).isEqualTo(30);
     }
 
     private long vote(int nodeId, long record, long timelineId) {

@@ -1,5 +1,7 @@
 package meridian.core.admin;
 
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import meridian.core.rules.RuleVersions;
 import meridian.core.rules.Rules;
@@ -15,6 +17,7 @@ import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.DiskReportDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisDecoder;
+import meridian.protocol.sbe.MoveWitnessesDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
@@ -71,15 +74,36 @@ public final class Control {
 
     /** The old site's witnesses are gone, and could not certify their own replacement. */
     public void onPromotion(TimelineStartedDecoder started) {
-        int[] named = IntStream.range(0, MAX_WITNESSES)
-                .map(started::witnesses)
-                .filter(Nodes::inRange)
-                .toArray();
+        int[] named = nodesIn(started::witnesses);
         if (named.length > 0) {
-            IntStream.of(nodes.witnesses()).forEach(node -> nodes.setWitness(node, false));
-            IntStream.of(named).forEach(node -> nodes.setWitness(node, true));
-            venue.noteWitnessChange();
+            replaceWitnesses(named);
         }
+    }
+
+    /** The present witnesses may still work, so they make way only for a set that can. */
+    public void onMoveWitnesses(MoveWitnessesDecoder move) {
+        int[] named = nodesIn(move::witnesses);
+        long live = IntStream.of(named)
+                .filter(node -> nodes.isLive(node, venue.nowNanos()))
+                .count();
+        if (2 * live > named.length && !Arrays.equals(named, nodes.witnesses())) {
+            replaceWitnesses(named);
+        }
+    }
+
+    private static int[] nodesIn(IntUnaryOperator places) {
+        return IntStream.range(0, MAX_WITNESSES)
+                .map(places)
+                .filter(Nodes::inRange)
+                .distinct()
+                .sorted()
+                .toArray();
+    }
+
+    private void replaceWitnesses(int[] named) {
+        IntStream.of(nodes.witnesses()).forEach(node -> nodes.setWitness(node, false));
+        IntStream.of(named).forEach(node -> nodes.setWitness(node, true));
+        venue.noteWitnessChange();
     }
 
     public RejectReason onSetWitness(SetWitnessDecoder request) {

@@ -27,6 +27,7 @@ import meridian.protocol.sbe.MarginReportEncoder;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.MassQuoteEncoder;
 import meridian.protocol.sbe.MoveFundsEncoder;
+import meridian.protocol.sbe.MoveWitnessesEncoder;
 import meridian.protocol.sbe.OnceEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.OpenSubAccountEncoder;
@@ -203,7 +204,9 @@ public final class KnownVersions {
             .withState("orderTag.renamedUnderSix")
             .withState("tagPage")
             .withState("tagHorizon")
-            .withState("tagMemory");
+            .withState("tagMemory")
+            // Witnesses that follow the lead to the other site.
+            .withMessage(MoveWitnessesEncoder.TEMPLATE_ID);
 
     public static final ClusterVersions ALL = new ClusterVersions(new ClusterVersion(3, 2), FOUR, FIVE, SIX);
 

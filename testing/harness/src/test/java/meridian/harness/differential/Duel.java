@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
@@ -99,6 +100,9 @@ final class Duel {
                     .as("seed %d: unbacked money", seed)
                     .isEmpty();
             assertThat(core.footprintBytes()).as("seed %d: the footprint", seed).isEqualTo(model.footprintBytes());
+            assertThat(IntStream.of(core.control().witnesses()).boxed())
+                    .as("seed %d: the witnesses", seed)
+                    .containsExactlyInAnyOrderElementsOf(model.witnesses());
             assertThat(core.chain())
                     .as("seed %d: the restored core's chain", seed)
                     .isEqualTo(unbroken.chain());

@@ -10,6 +10,7 @@ import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
 import meridian.protocol.sbe.LiquidateEncoder;
+import meridian.protocol.sbe.MoveWitnessesEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.RiskAliveEncoder;
 import meridian.protocol.sbe.SetVersionEncoder;
@@ -106,6 +107,14 @@ final class Nodes {
                     node,
                     alive.oldestRules((short) 1).newestRules((short) 2).newestVersion(world.newestVersion()));
         }
+    }
+
+    void moveWitnesses() {
+        MoveWitnessesEncoder move = tape.start(new MoveWitnessesEncoder());
+        for (int place = 0; place < MoveWitnessesEncoder.witnessesLength(); place++) {
+            move.witnesses(place, (short) dice.oneOf(0, 0, 1, 2, 3, 6, 7, -1, 1_023, 1_024));
+        }
+        service(move);
     }
 
     void housekeeping() {

@@ -82,6 +82,9 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(15, nodes::alive);
         weigh(5, nodes::allAlive);
         weigh(30, nodes::housekeeping);
+        if (newest >= 6) {
+            weigh(8, nodes::moveWitnesses);
+        }
         weigh(15, () -> nodes.activate(dice.oneOf(1, 2, 2, 2, 3), dice.oneIn(2)));
         weigh(15, operators::haltOrResume);
         weigh(30, () -> operators.block(dice.pick(world.owners), dice.oneIn(12)));

@@ -255,4 +255,6 @@ public enum Case {
 
     // From version 6.
     ROLLED_BACK_FROM_SIX,
+    WITNESSES_MOVED,
+    WITNESSES_STAYED,
 }

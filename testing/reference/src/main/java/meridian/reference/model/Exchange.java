@@ -40,6 +40,7 @@ import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.MoveFundsDecoder;
+import meridian.protocol.sbe.MoveWitnessesDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.OnceDecoder;
@@ -372,6 +373,7 @@ public final class Exchange implements RecordHandler {
             case GenesisDecoder.TEMPLATE_ID -> governance.genesis(payload.read(new GenesisDecoder()));
             case NodeAliveDecoder.TEMPLATE_ID -> governance.nodeAlive(nodeId, payload.read(new NodeAliveDecoder()));
             case DiskReportDecoder.TEMPLATE_ID -> governance.diskReport(nodeId, payload.read(new DiskReportDecoder()));
+            case MoveWitnessesDecoder.TEMPLATE_ID -> governance.moveWitnesses(payload.read(new MoveWitnessesDecoder()));
             case ProceedDecoder.TEMPLATE_ID -> onProceed();
             case RiskAliveDecoder.TEMPLATE_ID ->
                 liquidation.onRiskAlive(payload.read(new RiskAliveDecoder()).seenTime());

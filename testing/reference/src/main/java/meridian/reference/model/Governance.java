@@ -19,6 +19,7 @@ import meridian.protocol.sbe.DiskReportDecoder;
 import meridian.protocol.sbe.FinaliseVersionDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisDecoder;
+import meridian.protocol.sbe.MoveWitnessesDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
@@ -72,6 +73,27 @@ final class Governance {
         if (!named.isEmpty()) {
             venue.witnesses.clear();
             venue.witnesses.addAll(named);
+        }
+    }
+
+    void moveWitnesses(MoveWitnessesDecoder move) {
+        if (venue.version < 6) {
+            return;
+        }
+        Set<Integer> live = new HashSet<>();
+        Set<Integer> silent = new HashSet<>();
+        for (int place = 0; place < MAX_WITNESSES; place++) {
+            int id = move.witnesses(place);
+            Announcement last = nodes.get(id);
+            if (last != null && venue.runningNanos - last.runningNanos <= LIVE_NANOS) {
+                live.add(id);
+            } else if (between(id, 1, Numbers.MAX_SMALL_ID)) {
+                silent.add(id);
+            }
+        }
+        venue.count(live.size() > silent.size() ? Case.WITNESSES_MOVED : Case.WITNESSES_STAYED);
+        if (live.size() > silent.size()) {
+            replaceWitnesses(move::witnesses);
         }
     }
 

@@ -5,7 +5,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
-import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.MoveWitnessesDecoder;
 import meridian.protocol.sbe.RejectionVoteDecoder;
 import org.agrona.DirectBuffer;
 
@@ -15,18 +15,22 @@ final class RejectionVotes implements RecordHandler {
 
     private final Map<Motion, Set<Integer>> voters = new ConcurrentHashMap<>();
     private final Payload payload = new Payload();
+    private long lastMove;
 
     @Override
     public void onRecord(
             long sequence, long timeNanos, RecordKind kind, int writerId, DirectBuffer buffer, int offset, int length) {
-        if (kind != RecordKind.SERVICE
-                || length < MessageHeaderDecoder.ENCODED_LENGTH + RejectionVoteDecoder.BLOCK_LENGTH) {
+        if (kind != RecordKind.SERVICE) {
             return;
         }
         payload.wrap(buffer, offset, length, Governance.FIRST_VERSION);
-        if (payload.isFramed() && payload.template() == RejectionVoteDecoder.TEMPLATE_ID) {
+        if (payload.names(MoveWitnessesDecoder.TEMPLATE_ID)) {
+            lastMove = sequence;
+        } else if (payload.isFramed()
+                && payload.template() == RejectionVoteDecoder.TEMPLATE_ID
+                && payload.blockLength() >= RejectionVoteDecoder.BLOCK_LENGTH) {
             RejectionVoteDecoder vote = payload.read(new RejectionVoteDecoder());
-            if (vote.recordSequence() < sequence) {
+            if (lastMove <= vote.recordSequence() && vote.recordSequence() < sequence) {
                 voters.computeIfAbsent(
                                 new Motion(vote.recordSequence(), vote.timelineId()),
                                 first -> ConcurrentHashMap.newKeySet())
