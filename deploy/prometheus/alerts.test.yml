@@ -391,6 +391,8 @@ tests:
     input_series:
       - {series: 'up{job="meridian",node="a",role="sequencer",site="east"}', values: 1x30}
       - {series: 'meridian_leader{node="a",site="east"}', values: 1x30}
+      - {series: 'up{job="meridian",node="e",role="matching+gateway",site="east"}', values: 1x30}
+      - {series: 'up{job="meridian",node="arbiter",role="sequencer",site="north"}', values: 1x30}
       - {series: 'up{job="meridian",node="s",role="sequencer",site="west"}', values: 1x24 0x5}
       - {series: 'up{job="meridian",node="m",role="matching+gateway",site="west"}', values: 1x24 0x5}
       - {series: 'meridian_up_and_ready{node="s",role="sequencer",site="west"}', values: 1x14 0x4 1x4 stale}

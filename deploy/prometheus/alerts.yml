@@ -340,7 +340,7 @@ groups:
       - alert: StandbyBehind
         # A site without the leader needs most of its matching replicas within a second, and most of its sequencers ready.
         expr: |
-          count by (site) (up{job="meridian",site!=""})
+          count by (site) (up{job="meridian",site!="",role=~"matching.*"})
             unless on (site) meridian_leader == 1
             unless (
               count by (site) (meridian_lag_ms{role=~"matching.*"} <= 1000) > count by (site) (up{role=~"matching.*"}) / 2

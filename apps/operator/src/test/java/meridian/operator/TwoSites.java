@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.operator.keys.KeyMaker;
@@ -31,21 +30,29 @@ import meridian.protocol.Credential;
 
 /**
  * A venue at the site east and its standby at west, as processes on this machine. Each site has a cluster file of its own, in which
- * the other's nodes are behind a {@link LongLink}. Admin ports and clients' ports are reached directly.
+ * the other's nodes are behind a {@link LongLink}. Admin ports and clients' ports are reached directly. The arbiter, if there is one, is at
+ * north, with a link to each site.
  */
 final class TwoSites implements AutoCloseable {
     static final String EAST = "east";
     static final String WEST = "west";
+    static final String NORTH = "north";
     static final Duration PATIENCE = Duration.ofMinutes(4);
 
-    private static final Map<String, String> HOSTS = Map.of(EAST, "127.0.0.2", WEST, "127.0.0.3");
+    private static final Map<String, String> HOSTS = Map.of(EAST, "127.0.0.2", WEST, "127.0.0.3", NORTH, "127.0.0.4");
     private static final Map<String, String> HOSTS_FROM_AFAR = Map.of(EAST, "127.0.0.12", WEST, "127.0.0.13");
 
     final LongLink link;
+    private final Map<String, LongLink> linksToNorth = new TreeMap<>();
     private final Map<String, LocalCluster> sites = new TreeMap<>();
 
     /** @param layout that of each site, whose name comes before those of its nodes */
     TwoSites(ClusterLayout layout, Duration roundTrip, Launch launch) throws IOException {
+        this(layout, roundTrip, launch, false);
+    }
+
+    TwoSites(ClusterLayout layout, Duration roundTrip, Launch launch, boolean hasArbiter) throws IOException {
+        List<String> places = hasArbiter ? List.of(EAST, WEST, NORTH) : List.of(EAST, WEST);
         link = new LongLink(roundTrip);
         String password = Credential.newPassword();
         ClusterConfig plan = layout.operatorCredential(HexFormat.of().formatHex(Credential.slowOf(password)))
@@ -53,22 +60,48 @@ final class TwoSites implements AutoCloseable {
                 .withId(ClusterId.random());
         if (plan.keys().isPresent()) {
             // From anywhere else, a node has both of its addresses.
-            KeyMaker.makeMissing(seenFrom("elsewhere", plan, layout.directory()), List.of(AdminClient.operatorName()));
+            KeyMaker.makeMissing(
+                    seenFrom("elsewhere", places, plan, layout.directory()), List.of(AdminClient.operatorName()));
         }
-        for (String site : List.of(EAST, WEST)) {
-
+        for (String site : places) {
             Path directory = layout.directory().resolve(site);
-            LocalCluster.adopt(directory, seenFrom(site, plan, layout.directory()));
+            LocalCluster.adopt(directory, seenFrom(site, places, plan, layout.directory()));
             Files.writeString(
                     DatabaseFile.beside(directory.resolve(LocalCluster.CLUSTER_FILE)),
                     "file = \"" + site + "-history-1/history.db\"\n");
             sites.put(site, LocalCluster.attach(directory, node -> launch));
             at(site).passwords().put(Passwords.FIRST_OPERATOR, password);
-            plan.nodes().stream()
-                    .flatMap(node -> node.addresses().stream().skip(1))
-                    .forEach(address -> link.forward(HOSTS_FROM_AFAR.get(site), HOSTS.get(site), address.getPort()));
+        }
+        forward(link, EAST, WEST);
+        if (hasArbiter) {
+            for (String site : List.of(EAST, WEST)) {
+                linksToNorth.put(site, new LongLink(roundTrip));
+                forward(linkToNorth(site), site, NORTH);
+            }
         }
         ClusterId.markFounder(nodesOf(EAST).get(0).directory(), plan.id());
+    }
+
+    private void forward(LongLink between, String one, String other) {
+        for (String to : List.of(one, other)) {
+            String nearHost = hostOf(to, to.equals(one) ? other : one);
+            nodesOf(to).stream()
+                    .flatMap(node -> node.addresses().stream().skip(1))
+                    .forEach(address -> between.forward(nearHost, HOSTS.get(to), address.getPort()));
+        }
+    }
+
+    private static String hostOf(String site, String seenFrom) {
+        if (site.equals(seenFrom)) {
+            return HOSTS.get(site);
+        } else if (site.equals(NORTH)) {
+            return seenFrom.equals(EAST) ? "127.0.0.14" : "127.0.0.15";
+        }
+        return HOSTS_FROM_AFAR.get(site).replace("127.0.0.", seenFrom.equals(NORTH) ? "127.0.1." : "127.0.0.");
+    }
+
+    LongLink linkToNorth(String site) {
+        return linksToNorth.get(site);
     }
 
     /** With one relay, snapshotter and front end at each site. Both are ready, and east is the example venue. */
@@ -116,18 +149,20 @@ final class TwoSites implements AutoCloseable {
         return succeed(site, "promote " + site + " --reason drill --old-site-is-stopped");
     }
 
-    private static ClusterConfig seenFrom(String site, ClusterConfig plan, Path directory) {
-        return plan.withNodes(Stream.of(EAST, WEST)
-                .flatMap(each -> plan.nodes().stream().map(node -> place(node, each, site, directory)))
+    private static ClusterConfig seenFrom(String site, List<String> places, ClusterConfig plan, Path directory) {
+        return plan.withNodes(places.stream()
+                .flatMap(each -> plan.nodes().stream()
+                        .limit(each.equals(NORTH) ? 1 : Long.MAX_VALUE)
+                        .map(node -> place(node, each, site, directory)))
                 .toList());
     }
 
     private static NodeConfig place(NodeConfig node, String site, String seenFrom, Path directory) {
         String name = site + "-" + node.name();
         String direct = HOSTS.get(site);
-        String host = site.equals(seenFrom) ? direct : HOSTS_FROM_AFAR.get(site);
+        String host = hostOf(site, seenFrom);
         return new NodeConfig(
-                node.id() + (site.equals(EAST) ? 0 : 100),
+                node.id() + 100 * List.of(EAST, WEST, NORTH).indexOf(site),
                 name,
                 node.roles(),
                 host,
@@ -197,5 +232,6 @@ final class TwoSites implements AutoCloseable {
         sites.keySet().forEach(this::stop);
         sites.values().forEach(LocalCluster::close);
         link.close();
+        linksToNorth.values().forEach(LongLink::close);
     }
 }

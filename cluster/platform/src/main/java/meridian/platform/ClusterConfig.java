@@ -1,6 +1,7 @@
 package meridian.platform;
 
 import java.net.InetSocketAddress;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,9 @@ public record ClusterConfig(
         long id) {
     public static final long NOT_FOUNDED = 0;
 
+    /** The cluster version that must be final before an arbiter votes, since the witnesses cannot follow the lead without it. */
+    public static final int ARBITER_VERSION = 6;
+
     private static final int FIRST_WITNESSES = 3;
 
     public ClusterConfig(
@@ -40,9 +44,45 @@ public record ClusterConfig(
         return new ClusterConfig(name, operatorCredential, nodes, settings, keys, newId);
     }
 
-    /** Their names, in the file's order. The venue is founded at the first. */
+    /** The names of those that can trade, in the file's order. The venue is founded at the first. */
     public List<String> sites() {
+        List<String> places = places();
+        return places.size() <= 2
+                ? places
+                : places.stream()
+                        .filter(place -> !site(place).nodes.stream().allMatch(node -> node.has(NodeRole.SEQUENCER)))
+                        .toList();
+    }
+
+    /** The sites, and the arbiter's. */
+    public List<String> places() {
         return nodes.stream().map(NodeConfig::site).distinct().toList();
+    }
+
+    /** Whether a third place, which has only sequencers, votes with both sites. */
+    public boolean hasArbiter() {
+        return sites().size() < places().size();
+    }
+
+    public boolean isArbiter(NodeConfig node) {
+        return !sites().contains(node.site());
+    }
+
+    /** The places without which the rest of these sequencers would be no majority. */
+    public List<String> placesNeededBy(Collection<Integer> voters) {
+        return places().stream()
+                .filter(place -> 2
+                                * site(place).nodes.stream()
+                                        .map(NodeConfig::id)
+                                        .filter(voters::contains)
+                                        .count()
+                        >= voters.size())
+                .toList();
+    }
+
+    /** The sequencers that vote in a new venue. */
+    public List<NodeConfig> firstVoters() {
+        return (hasArbiter() ? this : firstSite()).nodes(NodeRole.SEQUENCER);
     }
 
     public boolean hasStandby() {
@@ -55,7 +95,7 @@ public record ClusterConfig(
     }
 
     public ClusterConfig firstSite() {
-        return site(nodes.get(0).site());
+        return site(sites().get(0));
     }
 
     public ClusterConfig withNodes(List<NodeConfig> newNodes) {

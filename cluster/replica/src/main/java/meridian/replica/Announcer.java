@@ -11,6 +11,7 @@ import meridian.protocol.Credential;
 import meridian.protocol.sbe.FenceEncoder;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.MoveWitnessesEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.ProceedEncoder;
 import meridian.protocol.sbe.RejectionVoteEncoder;
@@ -24,7 +25,7 @@ final class Announcer {
     static final long ALIVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final long ALIVE_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long GENESIS_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long PROPOSAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private static final int HEAP_MEGABYTES =
             (int) Math.min(Integer.MAX_VALUE, Runtime.getRuntime().maxMemory() >> 20);
@@ -34,13 +35,13 @@ final class Announcer {
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[128]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private long nextAliveNanos;
-    private long nextGenesisNanos;
+    private long nextProposalNanos;
 
     Announcer(Node node, Ingress ingress) {
         this.node = node;
         this.ingress = ingress;
         nextAliveNanos = node.clock().nanoTime();
-        nextGenesisNanos = nextAliveNanos;
+        nextProposalNanos = nextAliveNanos;
     }
 
     void stayAlive(long nowNanos) {
@@ -62,10 +63,9 @@ final class Announcer {
 
     /** Any matching replica that finds the venue unopened proposes this; the core takes the first. */
     void proposeGenesis(long nowNanos) {
-        if (nowNanos - nextGenesisNanos < 0 || !ingress.available()) {
+        if (!mayPropose(nowNanos)) {
             return;
         }
-        nextGenesisNanos = nowNanos + GENESIS_INTERVAL_NANOS;
         long rules = node.cluster().get(Setting.INITIAL_RULES);
         GenesisEncoder genesis = new GenesisEncoder().wrapAndApplyHeader(buffer, 0, header);
         genesis.clusterVersion(KnownVersions.ALL.newest());
@@ -78,6 +78,25 @@ final class Announcer {
                     i, (short) (i < witnesses.size() ? witnesses.get(i).id() : 0));
         }
         send(genesis.encodedLength());
+    }
+
+    void proposeWitnesses(List<NodeConfig> witnesses, long nowNanos) {
+        if (!mayPropose(nowNanos)) {
+            return;
+        }
+        MoveWitnessesEncoder move = new MoveWitnessesEncoder().wrapAndApplyHeader(buffer, 0, header);
+        for (int i = 0; i < MoveWitnessesEncoder.witnessesLength(); i++) {
+            move.witnesses(i, (short) (i < witnesses.size() ? witnesses.get(i).id() : 0));
+        }
+        send(move.encodedLength());
+    }
+
+    private boolean mayPropose(long nowNanos) {
+        if (nowNanos - nextProposalNanos < 0 || !ingress.available()) {
+            return false;
+        }
+        nextProposalNanos = nowNanos + PROPOSAL_INTERVAL_NANOS;
+        return true;
     }
 
     void proceed() {

@@ -29,6 +29,7 @@ final class Supervision {
     private final FinalVersionWatch finalVersion;
     private final TwinWatch twinWatch; // One for each core, since a replay meets this node's earlier lives again.
     private final ProceedPace proceedPace = new ProceedPace();
+    private final WitnessMove witnessMove;
     private long nextUpkeepNanos;
 
     Supervision(
@@ -49,6 +50,7 @@ final class Supervision {
         flow = new OutputFlow(follower.publishing(), parts.output, lines, parts.coreThread::wakeUp);
         laterSnapshot = new LaterSnapshot(parts.loader, parts.output, follower.applied(), nextUpkeepNanos);
         finalVersion = new FinalVersionWatch(node);
+        witnessMove = new WitnessMove(node, parts.announcer);
         twinWatch = new TwinWatch(node.incarnation());
     }
 
@@ -106,6 +108,7 @@ final class Supervision {
                         follower.summary().lastOwnProceed())) {
             parts.announcer.proceed();
         }
+        witnessMove.poll(follower.certifier().witnesses(), agreement.progress(), nowNanos);
         lookForTwin();
         finalVersion.poll(follower);
         decideWhetherLive(nowNanos, warm);

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -42,9 +43,24 @@ public final class ZoneWarnings {
 
     /** Each site is judged by itself, as if it were the venue. */
     public static List<String> of(ClusterConfig cluster, List<NodeStatus> statuses) {
-        return cluster.sites().stream()
-                .flatMap(site -> ofSite(cluster.site(site), statuses).stream())
+        return Stream.concat(
+                        ofPlaces(cluster, statuses),
+                        cluster.sites().stream().flatMap(site -> ofSite(cluster.site(site), statuses).stream()))
                 .toList();
+    }
+
+    private static Stream<String> ofPlaces(ClusterConfig cluster, List<NodeStatus> statuses) {
+        if (!cluster.hasArbiter()) {
+            return cluster.hasStandby()
+                    ? Stream.of(
+                            "Warning: the two sites have no arbiter, so losing one would need an operator and lose the last orders. See docs/standby.md.")
+                    : Stream.empty();
+        }
+        List<Integer> voters = new ZoneWarnings(cluster, statuses)
+                .voters.stream().map(NodeConfig::id).toList();
+        return cluster.placesNeededBy(voters).stream()
+                .map(place -> "Warning: losing the site " + place + " would leave no majority of the " + voters.size()
+                        + " sequencers that vote. See docs/standby.md.");
     }
 
     /** None for a site on one machine that names no zone. */

@@ -26,6 +26,7 @@ public final class ClusterLayout {
     private final Map<Setting, Long> settings = new EnumMap<>(Setting.class);
     private String operatorCredential = "";
     private int basePort;
+    private boolean twoSites;
     private Optional<Keys> keys = Optional.empty();
 
     private record Group(String name, Set<NodeRole> roles, int count) {
@@ -96,6 +97,12 @@ public final class ClusterLayout {
         return this;
     }
 
+    /** Lays these nodes out twice, at the sites east and west, with an arbiter. Each place has a loopback address of its own. */
+    public ClusterLayout atTwoSites() {
+        twoSites = true;
+        return this;
+    }
+
     private boolean isSupplied(NodeRole role) {
         return !role.isFrontEnd()
                 || groups.values().stream()
@@ -105,20 +112,36 @@ public final class ClusterLayout {
     /** A front end's role is left out if no replica would supply it. */
     public ClusterConfig build() {
         List<NodeConfig> nodes = new ArrayList<>();
-        int nextPort = basePort;
+        if (twoSites) {
+            addGroups(nodes, "east", LOOPBACK);
+            addGroups(nodes, "west", "127.0.0.2");
+            add(nodes, "arbiter", Set.of(NodeRole.SEQUENCER), "north", "127.0.0.3");
+        } else {
+            addGroups(nodes, "", LOOPBACK);
+        }
+        return new ClusterConfig("local", operatorCredential, List.copyOf(nodes), Map.copyOf(settings), keys);
+    }
+
+    private void addGroups(List<NodeConfig> nodes, String site, String host) {
         for (Group group : groups.values().stream()
                 .sorted(Comparator.comparing(Group::firstRole))
                 .toList()) {
             Set<NodeRole> roles =
                     group.roles().stream().filter(this::isSupplied).collect(Collectors.toSet());
             for (int number = 1; number <= group.count() && !roles.isEmpty(); number++) {
-                String name = group.name() + "-" + number;
-                int port = basePort == 0 ? FreePorts.next() : nextPort;
-                var node = new NodeConfig(nodes.size() + 1, name, roles, LOOPBACK, port, directory.resolve(name));
-                nodes.add(node);
-                nextPort += node.portCount();
+                // A machine has one database.
+                if (!roles.contains(NodeRole.HISTORY) || host.equals(LOOPBACK)) {
+                    add(nodes, (site.isEmpty() ? "" : site + "-") + group.name() + "-" + number, roles, site, host);
+                }
             }
         }
-        return new ClusterConfig("local", operatorCredential, List.copyOf(nodes), Map.copyOf(settings), keys);
+    }
+
+    private void add(List<NodeConfig> nodes, String name, Set<NodeRole> roles, String site, String host) {
+        int port = basePort == 0
+                ? FreePorts.next()
+                : basePort + nodes.stream().mapToInt(NodeConfig::portCount).sum();
+        nodes.add(new NodeConfig(
+                nodes.size() + 1, name, roles, host, host, host, port, directory.resolve(name), "", site));
     }
 }

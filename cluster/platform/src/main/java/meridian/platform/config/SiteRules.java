@@ -1,10 +1,12 @@
 package meridian.platform.config;
 
 import java.util.List;
+import java.util.Map;
+import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 
-/** Refuses a cluster file whose standby site could not take the venue over. */
+/** Refuses a cluster file whose standby site could not take the venue over, or whose arbiter could decide nothing. */
 final class SiteRules {
     private static final int MOST_SITES = 2;
     private static final int FEWEST_VOTES = 3;
@@ -12,12 +14,32 @@ final class SiteRules {
     private SiteRules() {}
 
     static void check(TomlTable top, List<NodeConfig> nodes) {
-        List<String> sites = nodes.stream().map(NodeConfig::site).distinct().toList();
-        if (sites.size() > MOST_SITES) {
-            throw top.refusal("node", "names the sites " + String.join(", ", sites) + ", but there can be only two");
+        ClusterConfig cluster = new ClusterConfig("", "", nodes, Map.of());
+        List<String> places = cluster.places();
+        if (places.size() > MOST_SITES + 1
+                || (places.size() > MOST_SITES && cluster.sites().size() != MOST_SITES)) {
+            throw top.refusal(
+                    "node",
+                    "names the sites " + String.join(", ", places)
+                            + ", but there can be only two, and a third for the arbiter, which has nothing but sequencers");
         }
-        if (sites.size() == MOST_SITES) {
-            sites.forEach(site -> requireRoles(top, site, nodes));
+        if (cluster.hasStandby()) {
+            cluster.sites().forEach(site -> requireRoles(top, site, nodes));
+        }
+        if (cluster.hasArbiter()) {
+            places.forEach(place -> refuseAMajorityAt(top, place, cluster));
+        }
+    }
+
+    /** Half of them may be at one place while a sequencer is being replaced. */
+    private static void refuseAMajorityAt(TomlTable top, String place, ClusterConfig cluster) {
+        int here = cluster.site(place).nodes(NodeRole.SEQUENCER).size();
+        int all = cluster.nodes(NodeRole.SEQUENCER).size();
+        if (2 * here > all) {
+            throw top.refusal(
+                    "node",
+                    "has " + here + " of its " + all + " sequencers at the site " + place
+                            + ", which could then confirm orders that no other site has. Give both sites as many");
         }
     }
 

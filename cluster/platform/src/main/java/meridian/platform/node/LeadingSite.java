@@ -3,6 +3,7 @@ package meridian.platform.node;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 
 /** Whether a node's site is the standby. The venue is at the site of the last leader that the node has heard. Any thread may call. */
 final class LeadingSite {
@@ -23,7 +24,8 @@ final class LeadingSite {
         NodeConfig own = node.config();
         // The other nodes have no lasting link to the sequencers, and do the same at either site.
         if (own.carriesOrders() || own.isReplica()) {
-            node.admin().gauge("standby", "1 while this node's site stands by", () -> standsBy ? 1 : 0);
+            boolean votesAnyway = own.has(NodeRole.SEQUENCER) && node.cluster().hasArbiter();
+            node.admin().gauge("standby", "1 while this node stands by", () -> standsBy && !votesAnyway ? 1 : 0);
         }
     }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -49,6 +50,51 @@ class SiteRulesTest {
                 .hasMessageContaining("east, west, West, but there can be only two");
         assertThatThrownBy(() -> writtenAndRead(withSites("east", "")))
                 .hasMessageContaining("'site' must be given for every node or for none");
+    }
+
+    @Test
+    void aThirdSiteWithOnlySequencersIsTheArbiterWhereverItIsListed() throws IOException {
+        ClusterConfig cluster = writtenAndRead(withOnly("north-sequencer-1", withSites("north", "east", "west")));
+
+        assertThat(cluster.sites()).containsExactly("east", "west");
+        assertThat(cluster.firstSite().places()).containsExactly("east");
+        assertThat(cluster.nodes().stream().filter(cluster::isArbiter))
+                .extracting(NodeConfig::name)
+                .containsExactly("north-sequencer-1");
+        assertThat(cluster.firstVoters()).hasSize(7);
+        assertThat(cluster.placesNeededBy(
+                        cluster.firstVoters().stream().map(NodeConfig::id).toList()))
+                .isEmpty();
+        assertThat(withSites("east", "west").firstVoters()).hasSize(3);
+    }
+
+    @Test
+    void withAnArbiterNoSiteMayHaveMostOfTheSequencers() {
+        ClusterConfig even = withOnly("north-sequencer-1", withSites("east", "west", "north"));
+        List<NodeConfig> nodes = new ArrayList<>(even.nodes());
+        for (int id = 100; id < 102; id++) {
+            String host = "127.0.1." + id;
+            nodes.add(new NodeConfig(
+                    id,
+                    "more-" + id,
+                    Set.of(NodeRole.SEQUENCER),
+                    host,
+                    host,
+                    host,
+                    9000,
+                    directory.resolve(host),
+                    "",
+                    "east"));
+        }
+
+        assertThatThrownBy(() -> writtenAndRead(even.withNodes(nodes)))
+                .hasMessageContaining("has 5 of its 9 sequencers at the site east");
+    }
+
+    private static ClusterConfig withOnly(String atNorth, ClusterConfig cluster) {
+        return cluster.withNodes(cluster.nodes().stream()
+                .filter(node -> !node.site().equals("north") || node.name().equals(atNorth))
+                .toList());
     }
 
     private ClusterConfig withSites(String... sites) {

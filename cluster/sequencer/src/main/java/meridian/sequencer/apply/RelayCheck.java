@@ -50,6 +50,10 @@ public final class RelayCheck {
     /** A relay that was once seen ahead has proved the loss, even if it then dies. */
     private final Map<NodeConfig, HistoryEnd> ahead = new LinkedHashMap<>();
 
+    private final boolean hasArbiter;
+    /** With an arbiter the best log may be anywhere, and the venue's last records at any of these. */
+    private Set<String> votingSites = Set.of();
+
     private long neededSinceNanos;
     private volatile Position checked;
     private CompletableFuture<Optional<LogEnd>> numbered;
@@ -118,6 +122,7 @@ public final class RelayCheck {
         this.applier = applier;
         relays = node.cluster().nodes(NodeRole.RELAY);
         lost = new LostRelays(node);
+        hasArbiter = node.cluster().hasArbiter();
     }
 
     public LostRelays lost() {
@@ -137,6 +142,10 @@ public final class RelayCheck {
         if (last == null || !last.equals(checked)) {
             startOver(last, nowNanos);
         } else if (nowNanos - neededSinceNanos >= QUIET_NANOS) {
+            votingSites = log.membership().everybody().stream()
+                    .flatMap(id -> node.cluster().node(id).stream())
+                    .map(NodeConfig::site)
+                    .collect(Collectors.toSet());
             number(log, last).ifPresent(end -> compare(end, committed, nowNanos));
         }
     }
@@ -205,13 +214,13 @@ public final class RelayCheck {
     }
 
     private boolean isHere(NodeConfig relay) {
-        return relay.sharesASiteWith(node.config());
+        return relay.sharesASiteWith(node.config()) || (hasArbiter && votingSites.contains(relay.site()));
     }
 
     /** Whether the venue is known to have gone on without the relay's last records. */
     public boolean isGivenUp(NodeConfig relay, HistoryEnd end, Timelines committed) {
         return committed.hasGivenUp(end)
-                || (!isHere(relay) && end.timelines().promotions() < committed.promotions())
+                || (!relay.sharesASiteWith(node.config()) && end.timelines().promotions() < committed.promotions())
                 || lost.isLeftBehind(relay, end.timelines(), committed);
     }
 

@@ -27,6 +27,7 @@ final class LeaderWatch {
 
     private static final Comparator<Report> FITNESS = Comparator.comparing(Report::last)
             .thenComparing(report -> report.is(Flag.TRUSTED))
+            .thenComparing(report -> !report.is(Flag.AWAY_FROM_VENUE))
             .thenComparing(Report::id, Comparator.reverseOrder());
 
     private final Candidacy raft;
@@ -124,7 +125,9 @@ final class LeaderWatch {
     /** @param reportsSince each peer's newest answer to a question put at or after a time */
     void standIfFittest(Report own, LongFunction<List<Report>> reportsSince, long nowNanos) {
         boolean justStood = own.term() == stoodAfterTerm && nowNanos - stoodNanos < RETRY_NANOS;
-        if (!leaderless || !own.is(Flag.TRUSTED) || justStood) {
+        // The other site and the arbiter are a majority, and may have heard each other before the venue's site.
+        boolean givesWay = own.is(Flag.AWAY_FROM_VENUE) && nowNanos - lostNanos < timeoutNanos / 2;
+        if (!leaderless || !own.is(Flag.TRUSTED) || justStood || givesWay) {
             return;
         }
         List<Report> orphans = new ArrayList<>(reportsSince.apply(Math.max(lostNanos, nowNanos - FRESH_NANOS)));

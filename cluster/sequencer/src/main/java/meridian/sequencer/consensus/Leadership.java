@@ -41,6 +41,9 @@ public final class Leadership implements ReplicatedLog {
     private final VenueClock venueClock;
     private final Continuity continuity;
     private final MemberChanges members;
+    private final VenueSite site;
+    private final Enrolment enrolment;
+    private final AtomicBoolean passingOn = new AtomicBoolean();
     private final Complaints complaints = new Complaints();
     private final AtomicBoolean handingOver = new AtomicBoolean();
 
@@ -69,6 +72,8 @@ public final class Leadership implements ReplicatedLog {
         this.links = links;
         this.cut = cut;
         members = new MemberChanges(node, raft, this);
+        site = new VenueSite(node.cluster(), node.config());
+        enrolment = new Enrolment(node, members);
         steppedAsideNanos = node.clock().nanoTime() - STEP_ASIDE_PAUSE_NANOS;
     }
 
@@ -80,6 +85,7 @@ public final class Leadership implements ReplicatedLog {
                         && guard.isTrusted()
                         && term >= guard.floorTerm()
                         && venueClock.isSet()
+                        && !site.isAway()
                         && continuity.hasDecided(term)
                         && !peers.forks().mayOutnumberIt()
                 ? term
@@ -117,11 +123,15 @@ public final class Leadership implements ReplicatedLog {
     /** Blocks until the named peer, or else the fittest, leads. Returns it. */
     public NodeConfig handOver(Optional<NodeConfig> chosen) throws IOException {
         RatisServer ratis = requireLeading();
-        Report successor = successors(ratis).stream()
-                .filter(peer -> chosen.isEmpty() || chosen.get().id() == peer.id())
-                .max(FITNESS)
-                .orElseThrow(() -> new IOException(
-                        chosen.map(peer -> peer.name() + " is not").orElse("no peer is") + " ready to lead"));
+        if (chosen.filter(node.cluster()::isArbiter).isPresent()) {
+            throw new IOException(chosen.get().name() + " is the arbiter, which takes no orders");
+        }
+        Report successor = (chosen.isEmpty() ? site.preferredAmong(successors(ratis)) : successors(ratis))
+                .stream()
+                        .filter(peer -> chosen.isEmpty() || chosen.get().id() == peer.id())
+                        .max(FITNESS)
+                        .orElseThrow(() -> new IOException(
+                                chosen.map(peer -> peer.name() + " is not").orElse("no peer is") + " ready to lead"));
         return handOver(ratis, successor);
     }
 
@@ -142,6 +152,35 @@ public final class Leadership implements ReplicatedLog {
         return members;
     }
 
+    boolean isAwayFromVenue() {
+        return site.isAway();
+    }
+
+    /** For every member of a cluster with two sites, at each survey. */
+    void reviewSites(RatisServer ratis, Report own, long nowNanos) {
+        site.review(own, inTouch(), raft.wasHandedTheLeadOf(own.term()), nowNanos)
+                .flatMap(wanted -> site.at(wanted, successors(ratis)).stream()
+                        .filter(peer -> ratis.isCloseBehind(peer.last()))
+                        .max(FITNESS))
+                .ifPresent(successor -> passOn(ratis, successor));
+        if (leadingTerm() != NOT_LEADING) {
+            enrolment.review(own, inTouch(), nowNanos);
+        }
+    }
+
+    private void passOn(RatisServer ratis, Report successor) {
+        String reason = site.isAway() ? "the venue is not at its site" : "its site has lost most of its sequencers";
+        if (ratis.readyLeaderTerm() != NOT_LEADING && passingOn.compareAndSet(false, true)) {
+            node.background().execute(() -> {
+                try {
+                    stepAside(reason, () -> handOver(ratis, successor));
+                } finally {
+                    passingOn.set(false);
+                }
+            });
+        }
+    }
+
     /**
      * Ratis commits nothing that the leader has not written itself, so a leader with a slow disk has to go, even one that has
      * yet to write its first entry.
@@ -151,7 +190,7 @@ public final class Leadership implements ReplicatedLog {
         boolean holdingUp = ratis.flushedIndex() == flushedIndex && ratis.followersAheadOfDisk() >= majority;
         flushedIndex = ratis.flushedIndex();
         slowDiskScore = holdingUp ? slowDiskScore + 1 : Math.max(0, slowDiskScore - 1);
-        List<Report> successors = successors(ratis);
+        List<Report> successors = site.preferredAmong(successors(ratis));
         List<Report> betterReached = successors.stream()
                 .filter(peer -> peer.is(Flag.BETTER_REACHED) && peer.reach() > reach)
                 .toList();

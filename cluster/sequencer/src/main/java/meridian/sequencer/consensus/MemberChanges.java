@@ -68,13 +68,19 @@ public final class MemberChanges {
         return change != null && !change.isDone();
     }
 
-    private synchronized FutureTask<Optional<String>> beginOrJoin(List<Integer> members) throws IOException {
-        if (change == null || change.isDone()) {
+    /** @param members ascending */
+    synchronized void beginIfIdle(List<Integer> members) {
+        if (!isUnderWay()) {
             target = members;
             toAnotherSite = members.stream().anyMatch(id -> node.site().node(id).isEmpty());
             change = new FutureTask<>(() -> perform(members));
             node.background().execute(change);
-        } else if (!target.equals(members)) {
+        }
+    }
+
+    private synchronized FutureTask<Optional<String>> beginOrJoin(List<Integer> members) throws IOException {
+        beginIfIdle(members);
+        if (!target.equals(members)) {
             throw new IOException("a change to " + names(target) + " is under way. A handover abandons it");
         }
         return change;

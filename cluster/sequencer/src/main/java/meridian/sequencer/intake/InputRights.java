@@ -1,5 +1,6 @@
 package meridian.sequencer.intake;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import meridian.platform.Node;
@@ -22,6 +23,8 @@ import meridian.protocol.sbe.DiskReportEncoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.MoveWitnessesDecoder;
+import meridian.protocol.sbe.MoveWitnessesEncoder;
 import meridian.protocol.sbe.NodeActionDecoder;
 import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.ProvenLoginDecoder;
@@ -170,6 +173,7 @@ public final class InputRights implements LinkHandler {
                 (writer.has(NodeRole.SEQUENCER) || writer.has(NodeRole.RELAY)) && checkDiskReport(writer, input);
             case LiquidateDecoder.TEMPLATE_ID, RiskAliveDecoder.TEMPLATE_ID -> writer.has(NodeRole.RISK);
             case GenesisDecoder.TEMPLATE_ID -> writer.has(NodeRole.MATCHING);
+            case MoveWitnessesDecoder.TEMPLATE_ID -> writer.has(NodeRole.MATCHING) && checkWitnesses(writer, input);
             default -> writer.isReplica();
         };
     }
@@ -181,6 +185,21 @@ public final class InputRights implements LinkHandler {
         }
         int block = input + Batch.INPUT_HEADER_BYTES + Envelope.HEADER_BYTES;
         DiskReporter.describe(writer, node.cluster(), voters.getAsInt(), new DiskReportEncoder().wrap(copy, block));
+        return true;
+    }
+
+    /** Returns false if it is too short. A replica that could name any witnesses could name itself alone. */
+    private boolean checkWitnesses(NodeConfig writer, int input) {
+        if (Batch.payloadBytes(copy, input) < Envelope.HEADER_BYTES + MoveWitnessesDecoder.BLOCK_LENGTH) {
+            return false;
+        }
+        boolean mayMove = node.cluster().hasArbiter() && writer.sharesASiteWith(node.config());
+        List<NodeConfig> witnesses = mayMove ? node.site().firstWitnesses() : List.of();
+        int block = input + Batch.INPUT_HEADER_BYTES + Envelope.HEADER_BYTES;
+        MoveWitnessesEncoder move = new MoveWitnessesEncoder().wrap(copy, block);
+        for (int i = 0; i < MoveWitnessesEncoder.witnessesLength(); i++) {
+            move.witnesses(i, (short) (i < witnesses.size() ? witnesses.get(i).id() : 0));
+        }
         return true;
     }
 

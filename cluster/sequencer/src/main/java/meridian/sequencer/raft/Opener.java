@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.function.Function;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
-import meridian.platform.NodeRole;
 import meridian.sequencer.rejoin.Position;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -64,9 +63,7 @@ record Opener(Node node, RaftFiles files, Transport transport, Function<Position
 
     private RatisServer start(RaftMember.Base base) throws IOException {
         List<Integer> voters = base.position().equals(Position.NONE)
-                ? node.cluster().firstSite().nodes(NodeRole.SEQUENCER).stream()
-                        .map(NodeConfig::id)
-                        .toList()
+                ? node.cluster().firstVoters().stream().map(NodeConfig::id).toList()
                 : base.membership().voters();
         int self = node.config().id();
         return RatisServer.start(

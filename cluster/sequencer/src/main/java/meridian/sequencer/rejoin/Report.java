@@ -109,7 +109,9 @@ public record Report(
         /** A relay may have lost records that it had passed on, so its answer does not show where the stream ended. */
         RELAY_FORGETFUL,
         /** It has passed over what a relay holds, because an operator has told it to go on without that relay. */
-        RELAY_GIVEN_UP
+        RELAY_GIVEN_UP,
+        /** The cluster has an arbiter, and the venue is at another site than this member's. It takes no input, even if it leads. */
+        AWAY_FROM_VENUE
     }
 
     public boolean is(Flag flag) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.disk.DataFormat;
 import meridian.sequencer.apply.Applier;
@@ -41,9 +42,11 @@ public final class Standby {
     private final RejoinGuard guard;
     private final Applier applier;
     private final FollowedNumbers numbers;
+    private final boolean hasArbiter;
+    private final boolean isArbiter;
 
     private long roundNanos;
-    private boolean siteIsTheVenue;
+    private boolean keptALog;
     private volatile boolean catchingUp;
     private volatile boolean hearsLeader;
     private volatile long leaderHeardNanos;
@@ -64,6 +67,8 @@ public final class Standby {
         this.raft = raft;
         this.guard = guard;
         this.applier = applier;
+        hasArbiter = node.cluster().hasArbiter();
+        isArbiter = node.cluster().isArbiter(node.config());
         numbers = new FollowedNumbers(node, applier);
         roundNanos = node.clock().nanoTime() - ROUND_NANOS;
         leaderHeardNanos = node.clock().nanoTime() - LEADERLESS_NANOS;
@@ -129,12 +134,15 @@ public final class Standby {
                                 report.term(), leader.get().term()));
         Membership members = leader.get().membership();
         boolean ledFromHere = node.site().node(leader.get().id()).isPresent();
-        if (ledFromHere && !siteIsTheVenue) {
+        boolean votes = members.contains(node.config().id());
+        boolean keepsALog = ledFromHere || (hasArbiter && votes);
+        if (keepsALog && !keptALog) {
             node.background().execute(numbers::forget);
         }
-        siteIsTheVenue = ledFromHere;
-        standsBy = !ledFromHere && !members.contains(node.config().id());
+        keptALog = keepsALog;
+        standsBy = !ledFromHere && !votes;
         if (standsBy
+                && !isArbiter
                 && !catchingUp
                 && nowNanos - roundNanos >= (numbers.isFollowing() ? ROUND_NANOS : FIRST_ROUNDS_NANOS)) {
             roundNanos = nowNanos;
@@ -170,6 +178,9 @@ public final class Standby {
     public Optional<String> whyNotReady() {
         if (node.clock().nanoTime() - leaderHeardNanos >= LEADERLESS_NANOS) {
             return Optional.of("it stands by, and hears no leader");
+        } else if (isArbiter) {
+            return Optional.of("it has no vote yet. The leader gives it one when cluster version "
+                    + ClusterConfig.ARBITER_VERSION + " is final and every sequencer answers");
         } else if (outranksLeader) {
             return Optional.of(
                     "a promotion of its site was never finished. It gives that up once all its site's sequencers answer");

@@ -37,6 +37,7 @@ public final class SiteWatch implements Duty {
         this.node = node;
         this.network = network;
         everybody = node.cluster().nodes(NodeRole.SEQUENCER).stream()
+                .filter(sequencer -> !node.cluster().isArbiter(sequencer))
                 .map(sequencer -> new LeaderProbe(node, network, sequencer))
                 .toList();
         otherSite = everybody.stream().filter(LeaderProbe::isOfOtherSite).toList();

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.platform.Clock;
+import meridian.platform.ClusterConfig;
 import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
@@ -81,10 +82,15 @@ public final class StreamReader implements Duty {
                         .deliver(handler, Long.MAX_VALUE));
     }
 
-    /** Every other keeper of the stream: the relays, then the sequencers. */
+    /** Every other keeper of the stream: its site's relays and sequencers, and with an arbiter then the other sequencers. */
     public static List<InetSocketAddress> sourcesFor(Node node) {
-        return Stream.of(NodeRole.RELAY, NodeRole.SEQUENCER)
-                .flatMap(role -> node.site().nodes(role).stream())
+        ClusterConfig voting = node.cluster().hasArbiter() ? node.cluster() : node.site();
+        return Stream.of(
+                        node.site().nodes(NodeRole.RELAY),
+                        node.site().nodes(NodeRole.SEQUENCER),
+                        voting.nodes(NodeRole.SEQUENCER))
+                .flatMap(List::stream)
+                .distinct()
                 .filter(peer -> peer.id() != node.config().id())
                 .map(NodeConfig::peerAddress)
                 .toList();

@@ -17,6 +17,9 @@ import meridian.stream.net.Source;
  * Listens to every sequencer at once, and yields a block when a majority has sent its digest. One fewer than a majority
  * send headers alone, the leader among them, and the rest send whole blocks. So every majority includes somebody who
  * sent the block, and a sequencer that dies, freezes or lies costs no time at all: there is nothing to switch.
+ *
+ * <p>With an arbiter the voters are at three places. Each sends only what is committed, so a block then needs as many digests as make a
+ * majority at this relay's site, and the other places are asked only if this one cannot supply them.
  */
 final class Quorum implements AutoCloseable {
     private static final long STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -29,7 +32,10 @@ final class Quorum implements AutoCloseable {
     private final Block[] votes;
     private final boolean[] dissenting;
     private final long[] sorted;
+    private final boolean[] distant;
+    private final int majorityHere;
     private int leader;
+    private long distantHelpUntilNanos;
     private long leaderHelpsUntilNanos;
     private volatile long dissents;
 
@@ -44,6 +50,13 @@ final class Quorum implements AutoCloseable {
         this.dissenting = new boolean[sources.length];
         this.sorted = new long[sources.length];
         this.leaderHelpsUntilNanos = node.clock().nanoTime();
+        this.distantHelpUntilNanos = leaderHelpsUntilNanos;
+        boolean hasArbiter = node.cluster().hasArbiter();
+        this.majorityHere = hasArbiter ? node.site().nodes(NodeRole.SEQUENCER).size() / 2 + 1 : Integer.MAX_VALUE;
+        this.distant = new boolean[sources.length];
+        for (int i = 0; i < distant.length; i++) {
+            distant[i] = hasArbiter && !sequencers.get(i).sharesASiteWith(node.config());
+        }
         node.admin().counter("sequencer_dissents", "Times a sequencer left the majority's history", () -> dissents);
     }
 
@@ -53,9 +66,9 @@ final class Quorum implements AutoCloseable {
             Block block = sources[i].advanceTo(sequence);
             votes[i] = voters.counts(i) ? block : null;
         }
-        int majority = voters.majority();
+        int needed = digestsNeeded();
         for (int i = 0; i < sources.length; i++) {
-            if (votes[i] != null && sources[i].sendsBodies() && votesFor(votes[i].digest()) >= majority) {
+            if (votes[i] != null && sources[i].sendsBodies() && votesFor(votes[i].digest()) >= needed) {
                 if (votes[i].isAuthentic()) {
                     return votes[i];
                 }
@@ -65,6 +78,10 @@ final class Quorum implements AutoCloseable {
             }
         }
         return null;
+    }
+
+    private int digestsNeeded() {
+        return Math.min(voters.majority(), majorityHere);
     }
 
     /** The table that a majority reports at this moment, or null. */
@@ -129,13 +146,26 @@ final class Quorum implements AutoCloseable {
         voters.review(nowNanos);
         findLeader(nowNanos);
         boolean spareLeader = canSpareLeader(sequence, stalledNanos, nowNanos);
-        int headersAlone = voters.majority() - 1;
+        boolean spareDistant = canSpareDistant(stalledNanos, nowNanos);
+        int headersAlone = digestsNeeded() - 1;
         for (int offset = 0; offset < sources.length; offset++) {
             int index = (leader + offset) % sources.length;
-            Feed feed = offset < headersAlone ? Feed.HEADERS : Feed.BLOCKS;
-            boolean idle = !voters.counts(index) || offset == 0 && spareLeader;
+            boolean spared = distant[index] && spareDistant;
+            Feed feed = !spared && headersAlone-- > 0 ? Feed.HEADERS : Feed.BLOCKS;
+            boolean idle = spared || !voters.counts(index) || offset == 0 && spareLeader;
             sources[index].follow(idle ? Feed.STATUS : feed, sequence, nowNanos);
         }
+    }
+
+    private boolean canSpareDistant(long stalledNanos, long nowNanos) {
+        int here = 0;
+        for (int i = 0; i < sources.length; i++) {
+            here += !distant[i] && isVoting(i, nowNanos) ? 1 : 0;
+        }
+        if (stalledNanos > STALL_NANOS) {
+            distantHelpUntilNanos = nowNanos + LEADER_HELP_NANOS;
+        }
+        return here >= digestsNeeded() && nowNanos - distantHelpUntilNanos >= 0;
     }
 
     private void findLeader(long nowNanos) {

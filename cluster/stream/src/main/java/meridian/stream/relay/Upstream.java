@@ -77,10 +77,12 @@ final class Upstream implements Standing, AutoCloseable {
         this.isRoot = place.isRoot();
         this.sequencers = new Quorum(node, network);
         this.withinSite = feederOf(network, Stream.concat(place.upstream().stream(), place.others().stream()));
-        this.acrossSites = isRoot && node.cluster().hasStandby()
-                ? feederOf(
-                        network, place.acrossSites(node.config(), node.cluster().nodes(NodeRole.RELAY)).stream())
-                : withinSite;
+        this.acrossSites =
+                isRoot && node.cluster().hasStandby() && !node.cluster().hasArbiter()
+                        ? feederOf(
+                                network,
+                                place.acrossSites(node.config(), node.cluster().nodes(NodeRole.RELAY)).stream())
+                        : withinSite;
         this.relays = withinSite;
         this.usualRelays = place.upstream().size();
         this.allRelays = usualRelays + place.others().size();
@@ -231,7 +233,7 @@ final class Upstream implements Standing, AutoCloseable {
         return firstHead;
     }
 
-    /** A standby's roots are children of the other site's relays, so they add nothing to the sequencers' work. */
+    /** A standby's roots are children of the other site's relays, so they add nothing to the sequencers' work. With an arbiter, its own sequencers have the stream. */
     private void chooseRelays() {
         Feeder wanted = node.standsBy() ? acrossSites : withinSite;
         if (wanted != relays) {

@@ -55,6 +55,39 @@ public final class MoveCommand extends WitnessChanger {
                 operator -> operator.setWitness(noWitness, false, present),
                 Map.of(RejectReason.InvalidField, "somebody is changing the witnesses; give the command again"));
 
+        if (cluster.config().hasArbiter()) {
+            handOver(cluster, site);
+        } else {
+            changeMembersAndWitnesses(cluster, site);
+        }
+        awaitSessions(cluster);
+        out().printf("%s is the venue, and the other site stands by.%n", siteName);
+        return 0;
+    }
+
+    /** Both sites vote already, and the witnesses follow the lead by themselves. */
+    private void handOver(Cluster cluster, ClusterConfig site) {
+        NodeStatus leader = cluster.awaitLeader(PATIENCE);
+        if (!leader.node().site().equals(siteName)) {
+            NodeConfig successor = site.nodes(NodeRole.SEQUENCER).stream()
+                    .filter(sequencer -> leader.texts("members").contains(sequencer.name()))
+                    .findFirst()
+                    .orElseThrow(() -> new OperatorException("nothing was done, because no sequencer of " + siteName
+                            + " votes yet. They do once cluster version " + ClusterConfig.ARBITER_VERSION
+                            + " is final and every sequencer answers, the arbiter too"));
+            cluster.action(leader.node(), "transfer", Map.of("to", successor.name()));
+            out().println(successor.name() + " leads.");
+            out().flush();
+        }
+        Await.until("the witnesses to follow", PATIENCE, () -> {
+            List<Integer> witnesses = witnessIds();
+            long here =
+                    witnesses.stream().filter(id -> site.node(id).isPresent()).count();
+            return Await.unless(2 * here > witnesses.size(), "they are " + witnesses);
+        });
+    }
+
+    private void changeMembersAndWitnesses(Cluster cluster, ClusterConfig site) {
         List<String> sequencers =
                 site.nodes(NodeRole.SEQUENCER).stream().map(NodeConfig::name).toList();
         SequencerCommands.Members.set(cluster, cluster.awaitLeader(PATIENCE), sequencers, out());
@@ -63,9 +96,6 @@ public final class MoveCommand extends WitnessChanger {
 
         List<Integer> witnesses = witnessIds();
         applyInTurn(witnesses, stepsTo(site, witnesses));
-        awaitSessions(cluster);
-        out().printf("%s is the venue, and the other site stands by.%n", siteName);
-        return 0;
     }
 
     /** The smallest heap at the venue's site limits its state to two fifths of that, and a standby's limits nothing. */

@@ -128,6 +128,7 @@ public final class SequencerCommands {
     /** A disk from before a move takes its own site for the venue, and a timeline begun there would displace the venue's. */
     private static void requireAtTheVenuesSite(Cluster cluster, NodeConfig sequencer) {
         if (!cluster.config().hasStandby()
+                || votesWithOtherSites(cluster, sequencer)
                 || cluster.status(sequencer).json().path("stands_by").asBoolean()) {
             return; // One that knows that it stands by refuses by itself.
         }
@@ -147,6 +148,16 @@ public final class SequencerCommands {
                     + " say that the venue is at the other site, which may be trading."
                     + " Let the sites reach each other, or see docs/runbooks/losing-a-site.md");
         }
+    }
+
+    /** By its own log. It can then begin nothing without them. */
+    private static boolean votesWithOtherSites(Cluster cluster, NodeConfig sequencer) {
+        List<Integer> voters = cluster.status(sequencer).texts("members").stream()
+                .flatMap(name -> cluster.config().node(name).stream())
+                .map(NodeConfig::id)
+                .toList();
+        return cluster.config().hasArbiter()
+                && !cluster.config().placesNeededBy(voters).contains(sequencer.site());
     }
 
     static final class LostRelays {

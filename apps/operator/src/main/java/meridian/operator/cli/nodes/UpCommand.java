@@ -102,6 +102,11 @@ public final class UpCommand extends ClusterCommand {
     @Option(names = "--fault-injection", description = "Let the admin ports corrupt and isolate nodes.")
     private boolean faultInjection;
 
+    // Lets the venue lose a whole site with no operator and no confirmed order. It is off because it runs twice the
+    // processes. Turn it on to try that out (journal/910).
+    @Option(names = "--two-sites", description = "Run every node twice, at the sites east and west, with an arbiter.")
+    private boolean twoSites;
+
     @Option(names = "--empty", description = "Leave out the example venue.")
     private boolean empty;
 
@@ -243,6 +248,9 @@ public final class UpCommand extends ClusterCommand {
         settings.forEach(layout::set);
         if (tls) {
             layout.withKeys();
+        }
+        if (twoSites) {
+            layout.atTwoSites();
         }
         if (basePort != null) {
             return layout.basePort(basePort);

@@ -1,0 +1,51 @@
+package meridian.replica;
+
+import java.util.concurrent.TimeUnit;
+import meridian.platform.ClusterConfig;
+import meridian.platform.Node;
+import meridian.platform.NodeRole;
+
+/**
+ * Brings the witnesses to the site that has the lead. With an arbiter the lead crosses with no operator, and the witnesses that it leaves
+ * may have been lost with their site.
+ */
+final class WitnessMove {
+    /** A replica that is replaying knows only the witnesses of the past, and one that has halted could not certify. */
+    private static final long MOST_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Node node;
+    private final Announcer announcer;
+    private final boolean proposes;
+    private int[] judged;
+    private boolean areElsewhere;
+
+    WitnessMove(Node node, Announcer announcer) {
+        this.node = node;
+        this.announcer = announcer;
+        proposes = node.cluster().hasArbiter() && node.config().has(NodeRole.MATCHING);
+    }
+
+    void poll(int[] witnesses, Progress progress, long nowNanos) {
+        if (proposes
+                && !node.standsBy()
+                && node.finalVersion() >= ClusterConfig.ARBITER_VERSION
+                && progress.reachedHead()
+                && progress.laggingNanos(nowNanos) < MOST_LAG_NANOS
+                && areElsewhere(witnesses)) {
+            announcer.proposeWitnesses(node.site().firstWitnesses(), nowNanos);
+        }
+    }
+
+    /** The array is another only after a change, so an ordinary poll allocates nothing. */
+    private boolean areElsewhere(int[] witnesses) {
+        if (witnesses != judged) {
+            judged = witnesses;
+            int here = 0;
+            for (int id : witnesses) {
+                here += node.site().node(id).isPresent() ? 1 : 0;
+            }
+            areElsewhere = witnesses.length > 0 && 2 * here <= witnesses.length;
+        }
+        return areElsewhere;
+    }
+}

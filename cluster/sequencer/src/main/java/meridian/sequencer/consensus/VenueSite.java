@@ -1,0 +1,128 @@
+package meridian.sequencer.consensus;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
+import meridian.sequencer.rejoin.Report;
+import meridian.sequencer.rejoin.Report.Flag;
+
+/**
+ * Decides which site a leader may take input at, when both sites and an arbiter vote. Any voter with the best log can win an election,
+ * but a change of site costs every client its connection. So one that wins away from the venue's site hands the lead back, unless most
+ * of that site's sequencers are gone. The arbiter always hands it on. Safety depends on none of this: see {@code docs/models/arbiter.pml}.
+ * The consensus thread reviews; any thread may ask {@link #isAway}.
+ */
+final class VenueSite {
+    /** How long the lead is offered to one site before the other has its turn. A site that answers may still be unable to win. */
+    static final long TURN_NANOS = 2_000_000_000L;
+
+    /** About two seconds, of which a pause of this member's own is no part. */
+    static final int CRIPPLED_SURVEYS = 80;
+
+    private final ClusterConfig cluster;
+    private final NodeConfig self;
+    private final boolean hasArbiter;
+    private final boolean isArbiter;
+    private final List<String> sites;
+    private volatile String venue;
+    private boolean offering;
+    private long offeredNanos;
+    private int crippledSurveys;
+
+    VenueSite(ClusterConfig cluster, NodeConfig self) {
+        this.cluster = cluster;
+        this.self = self;
+        hasArbiter = cluster.hasArbiter();
+        isArbiter = cluster.isArbiter(self);
+        sites = cluster.sites();
+        venue = hasArbiter ? sites.get(0) : self.site();
+    }
+
+    /** Whether the venue is at another site than this member's, as far as it has heard. It then takes no input, even if it leads. */
+    boolean isAway() {
+        return !venue.equals(self.site());
+    }
+
+    /**
+     * Once for each survey. Returns the site to which this member is to hand the lead, if it should.
+     *
+     * @param wasHandedTheLead whether the last leader chose it, as in a planned move
+     */
+    Optional<String> review(Report own, List<Report> inTouch, boolean wasHandedTheLead, long nowNanos) {
+        if (!hasArbiter) {
+            return Optional.empty();
+        }
+        if (!own.is(Flag.LEADS)) {
+            crippledSurveys = 0;
+            inTouch.stream()
+                    .filter(peer -> peer.is(Flag.LEADS) && !peer.is(Flag.AWAY_FROM_VENUE) && peer.term() >= own.term())
+                    .forEach(leader -> settleAt(siteOf(leader)));
+            return Optional.empty();
+        }
+        List<String> able =
+                sites.stream().filter(site -> isAble(site, own, inTouch)).toList();
+        if (!isAway()) {
+            crippledSurveys = able.contains(venue) ? 0 : crippledSurveys + 1;
+            return able.stream().findFirst().filter(other -> crippledSurveys >= CRIPPLED_SURVEYS);
+        }
+        if (!offering) {
+            offering = true;
+            offeredNanos = nowNanos;
+        }
+        long turn = (nowNanos - offeredNanos) / TURN_NANOS;
+        if (isArbiter) {
+            Stream<String> inTurn = able.stream().filter(site -> site.equals(venue) == (turn % 2 == 0));
+            return Stream.of(
+                            inTurn,
+                            able.stream(),
+                            inTouch.stream().map(this::siteOf).filter(sites::contains))
+                    .flatMap(choices -> choices)
+                    .findFirst();
+        } else if (wasHandedTheLead || turn > 0 || !able.contains(venue)) {
+            settleAt(self.site());
+            return Optional.empty();
+        }
+        return Optional.of(venue);
+    }
+
+    /** Those at the venue's site if there are any, and never an arbiter. */
+    List<Report> preferredAmong(List<Report> successors) {
+        if (!hasArbiter) {
+            return successors;
+        }
+        List<Report> atVenue = at(venue, successors);
+        return atVenue.isEmpty()
+                ? successors.stream()
+                        .filter(peer -> sites.contains(siteOf(peer)))
+                        .toList()
+                : atVenue;
+    }
+
+    List<Report> at(String site, List<Report> peers) {
+        return peers.stream().filter(peer -> siteOf(peer).equals(site)).toList();
+    }
+
+    private void settleAt(String site) {
+        venue = site;
+        offering = false;
+    }
+
+    /** A site that has lost most of its sequencers' machines has most likely lost its witnesses with them. */
+    private boolean isAble(String site, Report own, List<Report> inTouch) {
+        List<Integer> voters = cluster.site(site).nodes(NodeRole.SEQUENCER).stream()
+                .map(NodeConfig::id)
+                .filter(own.membership()::contains)
+                .toList();
+        long answering = Stream.concat(Stream.of(own), inTouch.stream())
+                .filter(report -> voters.contains(report.id()))
+                .count();
+        return 2 * answering > voters.size();
+    }
+
+    private String siteOf(Report peer) {
+        return cluster.node(peer.id()).orElseThrow().site();
+    }
+}
