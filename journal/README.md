@@ -420,6 +420,10 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [840](840-every-first-reproduction-again.md) Every first reproduction, run again
 - [850](850-leads-left-at-0.5.0.md) Leads that were left at 0.5.0
 
+## Release 0.6.0
+
+- [851](851-removing-the-unsafe-ways.md) Unsafe ways are removed, and doubt is not called a loss
+
 ## Bugs
 
 One page for each bug, in [bugs/](bugs): how it was found, how it showed, its cause, the fix, its test and what the fix cost. IDs with one cause share a page.
@@ -434,7 +438,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [P16](bugs/P16-the-last-machine-sends-its-clients-away.md) The last front end closes its connections when both other machines are dead
 - [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
-- [X11](bugs/X11-a-client-without-a-timeline-is-told-of-a-loss.md) A client that names no timeline is told of a loss that it has not had
 - [X14](bugs/X14-wrong-reports-in-a-starved-move.md) A check reported wrong reports during a move on full processors
 - [X15](bugs/X15-violations-of-an-unknown-kind.md) One starved run had violations of an unknown kind
 - [X17](bugs/X17-like-orders-in-one-millisecond.md) Two like orders that are signed in one millisecond count as one
@@ -453,10 +456,8 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X25](bugs/X25-resuming-waits-for-the-archive.md) A session that resumes from far back can wait for the archive
 - [X37](bugs/X37-a-lost-zone-in-an-overload.md) Losing a zone in an overload makes orders late
 - [X39](bugs/X39-feeds-fall-behind-in-a-crash.md) Market data and drop copy fall behind in a crash
-- [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
 - [X8](bugs/X8-a-finished-orders-web-id-can-change.md) On a nearly full venue, a restart can change a finished order's web ID
 - [X41](bugs/X41-a-starved-roll-is-late.md) A roll is late under TLS, or on starved processors
-- [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
 - [C1, C3, K26, K27](bugs/C1-the-workloads-at-full-size-were-late.md) At full size, overloads and failovers gave waits of up to 13 s
 - [C2, P19](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
 - [C5](bugs/C5-two-witnesses-out-at-once.md) With two of three witnesses out at once, trading stops until one has caught up
@@ -481,7 +482,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
 - [X2](bugs/X2-an-old-site-served-clients-within-reach-of-the-new.md) An old site served clients although it could reach the promoted one
 - [X3](bugs/X3-old-disks-passed-for-a-restart.md) Old disks passed for a harmless restart
-- [X7](bugs/X7-a-forced-undo-reuses-numbers.md) A forced undo of a migration gives up records and reuses their numbers
 - [X21](bugs/X21-stalls-of-25-seconds.md) The venue twice stalled for about 25 s on a starved machine
 - [X24](bugs/X24-a-poisoned-record-needs-witnesses-that-threw.md) A poisoned record could not be rejected if most witnesses died before they threw
 - [X32](bugs/X32-an-auth-can-be-replayed.md) A WebSocket's `auth` can be replayed
@@ -983,3 +983,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [SY2](bugs/SY2-expired-output-failed-a-restore.md) Damage to expired output failed a restore
 - [FY1](bugs/FY1-recovery-kept-an-engine-out.md) A firm's recovery connections kept its engine out
 - [FY2](bugs/FY2-cancel-all-of-one-halted-book.md) A `cancel-all` of one halted book failed even if nothing was open
+- [X11](bugs/X11-a-client-without-a-timeline-is-told-of-a-loss.md) A client that names no timeline is told of a loss that it has not had
+- [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
+- [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
+- [X7](bugs/X7-a-forced-undo-reuses-numbers.md) A forced undo of a migration gives up records and reuses their numbers

@@ -1,6 +1,6 @@
 # BK10: After a second loss, the documented way back was refused
 
-Status: partly fixed. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows why no whole fix can exist.
+Status: fixed.
 
 Found by: the outside test of backups.
 
@@ -16,14 +16,18 @@ Every blank name that asked for a response beyond the session's first loss was i
 
 A login that asked for exactly the response after any loss's last was let in. That also let in a client which had missed both losses and held just that many responses ([BC4](BC4-a-second-loss-hid-the-first.md)), so it was undone. The two send the same login.
 
-## Fix
+## The first fix
 
 The manual's way back was the mistake, since a blank name throws away what tells those two clients apart. A client that keeps its old name, and asks for the response after the notice's number, is let in after any number of losses. The manual now says to do that.
 
-## Still open
+## What stayed open
 
 A client that goes on with a blank name is told once more. No rule can mend that, because it sends the very login that must be refused for BC4's sake. It can ask for 0, or for the response after the number in the second notice.
 
+## Fix
+
+Such a client now gets `timeline_required`, as in [X11](X11-a-client-without-a-timeline-is-told-of-a-loss.md), and is not told of a loss a second time. It is still refused, for the sake of BC4, so the outside reproduction, which expects the blank login to be admitted, still reports the refusal.
+
 ## Test
 
-In `core/scenarios`, `AfterAnOutageTest.aClientThatKeepsItsOldNameGoesOnFromWhereTheSecondLossHasLeftIt` holds the way back. `itGoesOnWithABlankNameFromWhereEachLossHasLeftIt` is expected to fail.
+`AfterAnOutageTest.oneThatGoesOnWithABlankNameFromTheSecondLossIsNotTakenToHaveLostMore` in `core/scenarios`, and `TimelineTest.afterALossSoIsAClientThatNamesNone`.

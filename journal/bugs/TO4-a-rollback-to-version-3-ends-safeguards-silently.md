@@ -1,6 +1,6 @@
 # TO4: Going back to cluster version 3 ends protections and timers silently
 
-Status: partly fixed. A program that sends `SetVersion` itself can still end them silently.
+Status: fixed.
 
 Found by: the second outside test of the operator's tools.
 
@@ -12,7 +12,7 @@ A maker with no open order had a protection and a timer. The operator went back 
 
 Version 3 can hold neither, and the rules clear both with no output.
 
-## Fix
+## The first fix
 
 `cluster-version --roll-back` refuses to go to version 3 while an account that is not blocked has a protection or a timer, and names those accounts. So each maker has either turned its safeguard off itself, or cannot trade until an operator lifts the block. No maker can hold a rollback up.
 
@@ -21,10 +21,12 @@ So the check is lacking for a program that sends the requests itself, while the 
 
 It concerns only a venue whose final version is still 3. Going back from version 5 keeps both.
 
+## Fix
+
+This release has no way back to version 3. The command refuses, and a front end sequences such a `SetVersion` as one for version 0, which every released core rejects. The list of guarded accounts is gone with it. [Journal 851](../851-removing-the-unsafe-ways.md) has the other options.
+
+A front end of 0.5.0 still passes the request on, for as long as a roll leaves one running.
+
 ## Test
 
-`MigrationTest.aClusterThatWasKilledUnderLoadGoesOnWithAllThatItHadAcknowledged` has the refusal, and `TimeLimitsTest.theOperatorCanSeeWhoWouldGoOnTradingWithoutASafeguard` the list. `aRollbackTellsTheOwnerOfAProtection` is expected to fail.
-
-## Cost
-
-Such a rollback takes 1.5 s longer, and needs a step for each maker. While version 4 is active and not final, each replica lists the protections and timers once a second.
+`NoWayToVersionThreeTest`, and on real processes `MigrationTest.aClusterThatWasKilledUnderLoadGoesOnWithAllThatItHadAcknowledged`.

@@ -1,6 +1,6 @@
 # X7: A forced undo of a migration gives up records and reuses their numbers
 
-Status: partly fixed. The records are named, but release 0.2.0 still uses their numbers again.
+Status: fixed.
 
 Found by: a reading of the manual.
 
@@ -12,12 +12,12 @@ Found by: a reading of the manual.
 
 Release 0.2.0 cannot execute the newer records. Since [UP1](UP1-an-undo-deleted-a-replicas-new-files.md), all the newer files are kept.
 
-## Fix
+## The first fix
 
 An undo without `--lose-new-records` is refused as before, but now names the last record that would be given up, its time, and the `replay` command that prints the records. A forced undo says the same of each stream that it has set aside.
 It says "at least", because a node's stream can be behind the sequencers' logs after a power cut.
 
-## Why the rest stays
+## Why the rest stayed
 
 | Way | Why not |
 |---|---|
@@ -28,10 +28,10 @@ It says "at least", because a node's stream can be behind the sequencers' logs a
 
 These were weighed by reasoning, and not built.
 
+## Fix
+
+`--lose-new-records` is gone, so an undo either loses nothing or is refused. [Journal 851](../851-removing-the-unsafe-ways.md) has the other options.
+
 ## Test
 
-`MigrationTest` holds both messages against a confirmed record, and runs the command that they name. `MigrationFaultsTest.goingBackKeepsWhatTheNewReleaseHasConfirmed` is expected to fail.
-
-## Cost
-
-The undo reads the newest file of each stream.
+`MigrationFaultsTest.nothingThatTheNewReleaseHasConfirmedCanBeUndone`.

@@ -210,24 +210,16 @@ public final class Migration {
     }
 
     /** Gives the cluster back to the old release, from any point. */
-    public void undo(boolean losingNewRecords) throws IOException {
+    public void undo() throws IOException {
         try (FileChannel lock = lock()) {
             directories().forEach(NodeDirectory::requireStopped);
             List<NodeDirectory> migrated =
                     migratedNodes().stream().map(this::directoryOf).toList();
             for (NodeDirectory directory : migrated) {
-                directory.requireReadyToSwitchBack(
-                        losingNewRecords, nodes.stream().map(OldNode::directory).toList());
+                directory.requireReadyToSwitchBack();
             }
             for (NodeDirectory directory : migrated) {
-                directory
-                        .switchBack(losingNewRecords)
-                        .ifPresent(aside -> progress.accept(NodeDirectory.describeKept(aside)));
-            }
-            if (losingNewRecords && Files.exists(oldClusterFile)) {
-                Path aside = clusterFile.resolveSibling(clusterFile.getFileName() + ".undone");
-                Files.copy(clusterFile, aside, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
-                progress.accept("The newer cluster file is kept as " + aside);
+                directory.switchBack().ifPresent(aside -> progress.accept("Newer files are kept in " + aside));
             }
             restoreClusterFile();
         }

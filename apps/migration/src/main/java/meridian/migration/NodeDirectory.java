@@ -180,25 +180,23 @@ public final class NodeDirectory {
         return hasSwitched() && (DirectoryInUse.wasMarked(directory) || !Manifest.coversAll(directory, newEntries()));
     }
 
-    /** Changes nothing. A refusal names the records in all the directories that would go back. */
-    void requireReadyToSwitchBack(boolean losingNewRecords, List<Path> all) throws IOException {
+    /** Changes nothing. */
+    void requireReadyToSwitchBack() throws IOException {
         requireStopped();
         if (hasBegunToSwitch() && Files.notExists(old.resolve(LEFT_IN_PLACE)) && Files.notExists(oldInPart)) {
             throw new MigrationException(
                     directory + " has no old files to go back to: " + old
                             + " is missing. If only this node has had an empty disk since the migration, move its directory away, and the old release will fill it again");
         }
-        if (!losingNewRecords && hasRunSinceTheSwitch()) {
+        if (hasRunSinceTheSwitch()) {
             throw new MigrationException("this release has run in " + directory
-                    + ", and the old one would lack whatever has been"
-                    + " acknowledged since. If that may be lost, add --lose-new-records." + NewRecords.describe(all));
+                    + ", and the old one cannot read what it has acknowledged since, so there is no way back");
         }
     }
 
-    /** Gives the directory back to the old release. New files that may have been used are kept, and it returns where. */
-    public Optional<Path> switchBack(boolean losingNewRecords) throws IOException {
-        requireReadyToSwitchBack(losingNewRecords, List.of(directory));
-        boolean hadSwitched = hasSwitched();
+    /** Gives the directory back to the old release. New files that are not as they were prepared are kept, and it returns where. */
+    public Optional<Path> switchBack() throws IOException {
+        requireReadyToSwitchBack();
         if (hasBegunToSwitch()) {
             if (Files.exists(old)) {
                 setNewFilesAside();
@@ -208,22 +206,14 @@ public final class NodeDirectory {
             move(oldInPart.resolve(MARKER), directory.resolve(MARKER));
         }
         FileTrees.delete(oldInPart);
-        // Files without a manifest are an unfinished preparation, unless they have just been a node's own.
-        if ((hadSwitched || Files.exists(staged.resolve(Manifest.FILE)))
-                && !Manifest.coversAll(staged, FileTrees.list(staged))) {
+        // Files without a manifest are an unfinished preparation.
+        if (Files.exists(staged.resolve(Manifest.FILE)) && !Manifest.coversAll(staged, FileTrees.list(staged))) {
             Path aside = directory.resolve("format-" + DataFormat.CURRENT + ".undone-" + System.currentTimeMillis());
             move(staged, aside);
             return Optional.of(aside);
         }
         discardStaged();
         return Optional.empty();
-    }
-
-    /** For what {@link #switchBack} has returned. */
-    public static String describeKept(Path aside) {
-        return ("Newer files are kept in " + aside + "\n"
-                        + NewRecords.describe(List.of(aside)).strip())
-                .strip();
     }
 
     private void setNewFilesAside() throws IOException {

@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Interruptions, and lost, old or damaged disks. Each test has a copy of one cluster that the old release ran until it was killed. */
 class MigrationFaultsTest {
@@ -86,7 +85,7 @@ class MigrationFaultsTest {
         Map<Path, Integer> before = contents();
         migration().run(() -> jars);
         Map<Path, Integer> after = contents();
-        migration().undo(false);
+        migration().undo();
         assertThat(contents()).isEqualTo(before);
 
         int changes = 1;
@@ -95,10 +94,10 @@ class MigrationFaultsTest {
             if (changes % 2 == 0) {
                 migration().run(() -> jars);
                 assertThat(contents()).as("finished after change " + changes).isEqualTo(after);
-                isInterrupted(changes / 2, migration -> migration.undo(false));
+                isInterrupted(changes / 2, migration -> migration.undo());
                 assertThatNoNodeWouldRunOnAMixture(before, after);
             }
-            migration().undo(false);
+            migration().undo();
             assertThat(contents()).as("undone after change " + changes).isEqualTo(before);
         }
         assertThat(changes).isGreaterThan(100);
@@ -234,27 +233,21 @@ class MigrationFaultsTest {
             DirectoryInUse.mark(node.directory()).close();
             assertThat(Shell.on(venue, "migrate --undo --node-directory " + node.directory())
                             .output())
-                    .contains("--lose-new-records");
+                    .contains("no way back");
         }
 
         assertThat(contents()).isEqualTo(migrated);
     }
 
     @Test
-    void filesThatWereOnlyAddedCountAsNewAndAreKept() throws IOException {
+    void filesThatWereOnlyAddedCountAsNew() throws IOException {
         migrate();
         Path replica = venue.resolve("risk-1");
         Files.writeString(replica.resolve("snapshots/later.snapshot"), "a later state");
 
         assertThat(Shell.on(venue, "migrate --undo --node-directory " + replica).output())
-                .contains("--lose-new-records");
-        Shell.succeed(venue, "migrate --undo --lose-new-records --node-directory " + replica);
-
-        assertThat(FileTrees.filesUnder(replica))
-                .filteredOn(file -> file.endsWith("later.snapshot"))
-                .singleElement()
-                .asString()
-                .contains("format-7.undone-");
+                .contains("no way back");
+        assertThat(replica.resolve("snapshots/later.snapshot")).exists();
     }
 
     @Test
@@ -266,7 +259,7 @@ class MigrationFaultsTest {
         Files.createDirectory(venue.resolve("relay-9"));
         Files.copy(venue.resolve("relay-2/format"), venue.resolve("relay-9/format"));
 
-        Shell.succeed(venue, "migrate --undo --lose-new-records");
+        Shell.succeed(venue, "migrate --undo");
 
         assertThat(contents()).containsAllEntriesOf(before);
     }
@@ -284,10 +277,7 @@ class MigrationFaultsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "X7: the old release cannot read what the new one has recorded",
-            withExceptions = AssertionError.class)
-    void goingBackKeepsWhatTheNewReleaseHasConfirmed() throws IOException {
+    void nothingThatTheNewReleaseHasConfirmedCanBeUndone() throws IOException {
         venue = home.resolve("own");
         try (OldCluster old = new OldCluster(venue)) {
             old.run("up --base-port 0");
@@ -296,11 +286,12 @@ class MigrationFaultsTest {
             Shell.succeed(venue, "up");
             Shell.succeed(venue, "halt BTC-USD");
             Shell.succeed(venue, "down");
-            Shell.succeed(venue, "migrate --undo --lose-new-records");
+            Map<Path, Integer> confirmed = contents();
 
-            old.run("up");
-
-            assertThat(old.runOncePriced("order buy 0.01 BTC-USD")).doesNotContainIgnoringCase("filled");
+            assertThat(Shell.on(venue, "migrate --undo --lose-new-records").status())
+                    .isNotZero();
+            assertThat(Shell.on(venue, "migrate --undo").output()).contains("no way back");
+            assertThat(contents()).isEqualTo(confirmed);
         }
     }
 

@@ -1,6 +1,7 @@
 package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,8 +15,12 @@ import java.util.stream.LongStream;
 import meridian.migration.FileTrees;
 import meridian.migration.format6.OldNode;
 import meridian.operator.cluster.Await;
+import meridian.operator.cluster.Cluster;
 import meridian.operator.local.Directories;
 import meridian.operator.local.StartRecords;
+import meridian.operator.venue.Passwords;
+import meridian.operator.venue.Venue;
+import meridian.platform.config.ClusterFile;
 import meridian.platform.config.FreePorts;
 import meridian.platform.disk.DataFormat;
 import meridian.protocol.version.ClusterVersions;
@@ -92,14 +97,18 @@ class MigrationTest {
         }
     }
 
-    /** Only a migrated venue can still go back to version 3. */
+    /** Only a migrated venue has version 3. */
     private static void assertThatNoRollbackEndsAProtectionUnseen(Path directory) {
         Shell.succeed(directory, "cluster-version --activate 4");
         Shell.succeed(directory, "protect --fills 5");
-        assertThat(Shell.on(directory, "cluster-version --roll-back").output()).contains("the accounts [11]");
 
+        assertThat(Shell.on(directory, "cluster-version --roll-back").output()).contains("no way back to version 3");
+        Path file = directory.resolve("cluster.toml");
+        Venue venue = new Venue(new Cluster(ClusterFile.read(file)), Passwords.beside(file), Passwords.FIRST_OPERATOR);
+        assertThatThrownBy(() -> venue.request(operator -> operator.setVersion(3)))
+                .hasMessageContaining("VersionOutOfReach");
+        assertThat(Shell.succeed(directory, "cluster-version")).contains("version 4 is active, and has no way back");
         Shell.succeed(directory, "protect --off");
-        assertThat(Shell.succeed(directory, "cluster-version --roll-back")).contains("version 3 is active");
     }
 
     private static void assertThatAnOldNumberIsNotTakenForADate(Path directory) {
@@ -129,7 +138,6 @@ class MigrationTest {
     void nodesOnSeparateMachinesAreMigratedThroughCopiesAndCanGoBack() throws IOException, InterruptedException {
         Path directory = home.resolve("venue");
         Path file = directory.resolve("cluster.toml");
-        Path copies = home.resolve("copies");
         try (OldCluster old = new OldCluster(directory)) {
             old.run("up --base-port 0 --tls");
             old.startClients(2_000);
@@ -138,64 +146,51 @@ class MigrationTest {
             String oldFile = Files.readString(file);
             List<OldNode> nodes = OldNode.listedIn(file);
 
+            migrateThroughCopies(directory, nodes, home.resolve("first-copies"));
             for (OldNode node : nodes) {
-                if (!node.isFrontEnd()) {
-                    FileTrees.copy(node.directory(), copies.resolve(node.name()));
-                }
+                Shell.succeed(directory, "migrate --undo --node-directory " + node.directory());
             }
-            Shell.succeedInOwnProcess(
-                    directory, "migrate --copies " + copies + " --old-release " + OldCluster.release());
-            for (OldNode node : nodes) {
-                FileTrees.copy(
-                        copies.resolve(node.name()).resolve("format-7.new"),
-                        node.directory().resolve("format-7.new"));
-                assertThat(Shell.run(
-                                        "migrate",
-                                        "--node-directory",
-                                        node.directory().toString())
-                                .output())
-                        .contains("this release's format, as " + node.name());
-            }
-            Files.copy(copies.resolve("cluster.toml.format-7.new"), file, StandardCopyOption.REPLACE_EXISTING);
-            new StartRecords(file).forget();
+            Files.writeString(file, oldFile);
+            old.run("up");
+            assertThat(old.runOncePriced("book BTC-USD")).contains("BTC");
+            old.run("down");
+
+            migrateThroughCopies(directory, nodes, home.resolve("copies"));
             Shell.succeed(directory, "up");
             old.letClientsCheck();
             assertNobodyWasFenced(directory);
-            String confirmed = BackupScene.found("sequence (\\d+)", Shell.succeed(directory, "set-retention 1d"));
             Shell.succeed(directory, "down");
 
-            assertThat(Shell.on(directory, "migrate --undo").output()).contains("--lose-new-records");
+            assertThat(Shell.on(directory, "migrate --undo").output()).contains("no way back");
             for (OldNode node : nodes) {
                 DataFormat.markFinal(node.directory(), ClusterVersions.FIRST + 1);
             }
             String newFile = Files.readString(file);
             Shell.succeed(directory, "migrate");
-            assertThat(Shell.on(directory, "migrate --undo").output()).contains("--lose-new-records");
+            assertThat(Shell.on(directory, "migrate --undo").output()).contains("no way back");
             assertThat(file).hasContent(newFile);
-            assertNamesTheNewRecords(
-                    directory, Shell.on(directory, "migrate --undo").output(), confirmed);
-            for (OldNode node : nodes) {
-                String said = Shell.succeed(
-                        directory, "migrate --undo --lose-new-records --node-directory " + node.directory());
-                if (node.keepsTheStream()) {
-                    assertNamesTheNewRecords(directory, said, confirmed);
-                }
-            }
-            assertThat(directory.resolve("sequencer-1").toFile().list())
-                    .anyMatch(name -> name.startsWith("format-7.undone-"));
-            Files.writeString(file, oldFile);
-            new StartRecords(file).forget();
-            old.run("up");
-            assertThat(old.runOncePriced("order buy 0.01 BTC-USD")).containsIgnoringCase("filled");
-            old.run("down");
         }
     }
 
-    private static void assertNamesTheNewRecords(Path directory, String said, String confirmed) {
-        assertThat(Long.parseLong(BackupScene.found("up to at least (\\d+)", said)))
-                .isGreaterThanOrEqualTo(Long.parseLong(confirmed));
-        assertThat(Shell.succeed(directory, BackupScene.found("'meridian (replay [^']+)'", said)))
-                .contains("SetRetention");
+    private static void migrateThroughCopies(Path directory, List<OldNode> nodes, Path copies)
+            throws IOException, InterruptedException {
+        for (OldNode node : nodes) {
+            if (!node.isFrontEnd()) {
+                FileTrees.copy(node.directory(), copies.resolve(node.name()));
+            }
+        }
+        Shell.succeedInOwnProcess(directory, "migrate --copies " + copies + " --old-release " + OldCluster.release());
+        for (OldNode node : nodes) {
+            FileTrees.copy(
+                    copies.resolve(node.name()).resolve("format-7.new"),
+                    node.directory().resolve("format-7.new"));
+            assertThat(Shell.run("migrate", "--node-directory", node.directory().toString())
+                            .output())
+                    .contains("this release's format, as " + node.name());
+        }
+        Path file = directory.resolve("cluster.toml");
+        Files.copy(copies.resolve("cluster.toml.format-7.new"), file, StandardCopyOption.REPLACE_EXISTING);
+        new StartRecords(file).forget();
     }
 
     private static boolean hasASegment(Path archive) {

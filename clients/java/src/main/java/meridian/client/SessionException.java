@@ -21,7 +21,7 @@ public final class SessionException extends RuntimeException {
         historyLost = cause instanceof SessionException ending && ending.historyLost;
     }
 
-    /** Whether responses that the program has handled are no longer in the venue's history. It must reconcile, and cannot resume. */
+    /** Whether responses that the program has handled are no longer in the venue's history, or may not be because it named no timeline. It must reconcile, and cannot resume. */
     public boolean isHistoryLost() {
         return historyLost;
     }

@@ -222,7 +222,7 @@ final class SessionThread implements SessionListener, AutoCloseable {
 
     @Override
     public void onNotice(Notice notice) {
-        historyLost |= notice.code() == Notice.Code.HISTORY_LOST;
+        historyLost |= notice.code() == Notice.Code.HISTORY_LOST || notice.code() == Notice.Code.TIMELINE_REQUIRED;
     }
 
     @Override

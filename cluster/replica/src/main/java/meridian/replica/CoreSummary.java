@@ -1,6 +1,5 @@
 package meridian.replica;
 
-import java.util.List;
 import meridian.core.Core;
 import meridian.core.view.ControlView;
 import meridian.core.view.NodeView;
@@ -21,7 +20,6 @@ record CoreSummary(
         VersionView version,
         int rules,
         int rulesInUse,
-        List<Integer> guardedAccounts,
         long lastSwitch,
         long lastMarker,
         long lastMarkerTimeNanos,
@@ -45,13 +43,7 @@ record CoreSummary(
     }
 
     static CoreSummary of(
-            Core core,
-            int nodeId,
-            long requests,
-            int lastMarkerProposer,
-            int rulesInUse,
-            List<Integer> guardedAccounts,
-            long lastOwnProceed) {
+            Core core, int nodeId, long requests, int lastMarkerProposer, int rulesInUse, long lastOwnProceed) {
         ControlView control = core.control();
         return new CoreSummary(
                 core.sequence(),
@@ -61,7 +53,6 @@ record CoreSummary(
                 control.version(),
                 control.lastSwitchSequence() == 0 ? control.rules() : control.lastSwitchRules(),
                 rulesInUse,
-                guardedAccounts,
                 control.lastSwitchSequence(),
                 control.lastMarker(),
                 control.lastMarkerTimeNanos(),

@@ -171,30 +171,13 @@ class AfterAnOutageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "BK10: a client that was told of the second loss looks like one that has missed both",
-            withExceptions = AssertionError.class)
-    void itGoesOnWithABlankNameFromWhereEachLossHasLeftIt() {
-        long first = tradeAndLose(7);
-        long second = tradeAndLose(8);
-
-        assertThat(lostAfter(first + 1)).isEmpty();
-        assertThat(lostAfter(second + 1)).isEmpty();
-        assertThat(lostAfter(second)).hasValue(first);
-        assertThat(lostAfter(second + 2)).hasValue(first);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "X11: without a timeline, new responses cannot be told from lost ones",
-            withExceptions = AssertionError.class)
-    void aClientThatNamesNoTimelineAndHasLostNothingResumesASecondTime() {
+    void oneThatGoesOnWithABlankNameFromTheSecondLossIsNotTakenToHaveLostMore() {
         tradeAndLose(7);
-        send.login(alice.session());
-        alice.buys(1).at(99);
+        long second = tradeAndLose(8);
+        var history = exchange.core.control().responseHistory(alice.session());
 
-        assertThat(lostAfter(exchange.core.lastNumber(Channel.RESPONSE, alice.session()) + 1))
-                .isEmpty();
+        assertThat(history.cannotTell(TimelineName.NONE, second + 1, second)).isTrue();
+        assertThat(history.cannotTell(TimelineName.NONE, second + 2, second)).isFalse();
     }
 
     @Test

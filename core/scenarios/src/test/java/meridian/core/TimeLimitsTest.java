@@ -11,9 +11,7 @@ import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Maker;
 import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
-import meridian.protocol.Channel;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
-import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.PrepareRollbackEncoder;
@@ -21,7 +19,6 @@ import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SetVersionEncoder;
 import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TimeLimitsTest {
     private static final long SECOND = 1_000_000_000;
@@ -171,30 +168,6 @@ class TimeLimitsTest {
         exchange.expectOperator("done");
         exchange.expectAsks(SPOT, level(3, 103));
         assertThat(Cores.copy(exchange.core).stateHash()).isEqualTo(exchange.core.stateHash());
-    }
-
-    @Test
-    void theOperatorCanSeeWhoWouldGoOnTradingWithoutASafeguard() {
-        Maker.of(alice).protects(1_000, 5, 0);
-        Maker.of(bob).cancelsAfter(5_000);
-        assertThat(exchange.core.control().guardedAccounts()).containsExactly(alice.account(), bob.account());
-
-        send.block(alice.account(), Flag.Yes);
-        Maker.of(bob).cancelsAfter(0);
-
-        assertThat(exchange.core.control().guardedAccounts()).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "TO4: going back to version 3 ends a protection without a word",
-            withExceptions = AssertionError.class)
-    void aRollbackTellsTheOwnerOfAProtection() {
-        Maker.of(alice).protects(1_000, 5, 0);
-
-        setVersion(3);
-
-        assertThat(exchange.heard(Channel.RESPONSE, alice.session())).isNotEmpty();
     }
 
     private Trader.Ticket expiring(Trader.Ticket order, long afterNanos) {

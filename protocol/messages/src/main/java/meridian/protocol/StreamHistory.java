@@ -55,6 +55,11 @@ public record StreamHistory(long timeline, long firstSent, long firstInDoubt, Li
         return named == TimelineName.NONE && firstInDoubt != NO_DOUBT && nextNumber > firstInDoubt;
     }
 
+    /** Whether a client that {@link #lostAfter} refuses may have lost nothing, since the stream, which ends at {@code last}, has all its numbers. */
+    public boolean cannotTell(long named, long nextNumber, long last) {
+        return isInDoubt(named, nextNumber) && nextNumber <= last + 1;
+    }
+
     /** The highest number that an earlier timeline can have sent. */
     public long lastBeforeTimeline() {
         return ends.isEmpty() ? 0 : ends.get(0).lastNumber();

@@ -176,11 +176,12 @@ final class Subscriber extends SoupConnection {
         if (book.lastNumber() < 0 || !feeds.isUpToDateAsOf(requestReceivedNanos())) {
             return false; // The subscriber may only be ahead of this front end.
         }
+        boolean cannotTell = history.cannotTell(named, from, book.lastNumber());
         tell(new Notice(
-                Notice.Code.HISTORY_LOST,
+                cannotTell ? Notice.Code.TIMELINE_REQUIRED : Notice.Code.HISTORY_LOST,
                 lostAfter.getAsLong(),
-                "history was lost: the venue cannot vouch for message " + (from - 1) + " of instrument " + instrumentId
-                        + ". Start again from a snapshot"));
+                (cannotTell ? "no timeline is named" : "history was lost") + ": the venue cannot vouch for message "
+                        + (from - 1) + " of instrument " + instrumentId + ". Start again from a snapshot"));
         // One that knows nothing of timelines knows how to recover from the older reason.
         refuse(
                 instrumentId,

@@ -12,6 +12,7 @@ import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.ProvenLoginEncoder;
 import meridian.protocol.soup.OrderEntry;
+import meridian.protocol.version.ClusterVersions;
 import meridian.protocol.version.KnownVersions;
 import meridian.stream.ingress.Ingress;
 import org.agrona.DirectBuffer;
@@ -134,6 +135,20 @@ final class Intake {
     DirectBuffer doubted(DirectBuffer request, int offset, int length) {
         scratch.putBytes(0, request, offset, length);
         Envelope.doubt(scratch, 0, length);
+        return scratch;
+    }
+
+    /**
+     * Going back to version 3 ends protections and cancel timers without a word, and released cores accept it. So such a request
+     * goes on as a copy at offset 0 that asks for version 0, which every core rejects as out of reach. Any other is returned itself.
+     */
+    DirectBuffer withNoWayToVersionThree(DirectBuffer request, int offset, int length) {
+        int field = Envelope.switchTo(ClusterVersions.FIRST, request, offset, length);
+        if (field == 0) {
+            return request;
+        }
+        scratch.putBytes(0, request, offset, length);
+        scratch.putShort(field, (short) 0);
         return scratch;
     }
 

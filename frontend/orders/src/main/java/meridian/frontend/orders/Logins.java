@@ -269,14 +269,18 @@ final class Logins {
             penalize(attempt);
         } else if (!verdict.current()) {
             attempt.tryAgain("the venue is behind");
+        } else if (verdict.responses()
+                .cannotTell(attempt.timeline(), attempt.firstResponse(), verdict.lastResponse())) {
+            String text = "this login names no timeline, and the responses after number " + lastStanding
+                    + " have had their numbers both before and after a loss of history. Give the name from your last"
+                    + " Login Accepted, or reconcile the account and ask for 0";
+            attempt.connection().tell(Code.TIMELINE_REQUIRED, lastStanding, text);
+            attempt.connection().close(Code.IN_THE_FUTURE, verdict.lastResponse(), text);
         } else {
-            String undone = (lastStanding == 0 ? "Any earlier response" : "Any response after number " + lastStanding)
-                    + " may have been undone. Reconcile the account, and ";
-            String text = verdict.responses().isInDoubt(attempt.timeline(), attempt.firstResponse())
-                    ? "history was lost, and this login names no timeline. " + undone
-                            + "ask the operator for a new password, without which it cannot resume again"
-                    : "history was lost: the venue has no record of sending response " + (attempt.firstResponse() - 1)
-                            + ", as after a restore from a backup. " + undone + "then log in afresh";
+            String text = "history was lost: the venue has no record of sending response "
+                    + (attempt.firstResponse() - 1) + ", as after a restore from a backup. "
+                    + (lastStanding == 0 ? "Any earlier response" : "Any response after number " + lastStanding)
+                    + " may have been undone. Reconcile the account, and then log in afresh";
             attempt.connection().tell(Code.HISTORY_LOST, lastStanding, text);
             attempt.connection().close(Code.IN_THE_FUTURE, verdict.lastResponse(), text);
         }

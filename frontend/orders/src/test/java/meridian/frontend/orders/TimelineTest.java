@@ -102,14 +102,24 @@ class TimelineTest {
 
         BareClient refused = resume(name, last + 2);
 
-        expectHistoryLost(refused);
-        assertThat(refused.notices.get(0).number()).isEqualTo(last);
-        assertThat(refused.lastNotice().text()).endsWith("a new password, without which it cannot resume again");
+        expectToBeAskedForItsTimeline(refused, last);
+        expectHistoryLost(resume(name, anotherProgram.last().number() + 2));
         assertThat(resume(anotherProgram.timeline, last + 2).accepted).isTrue();
         assertThat(resume(name, last + 1).accepted).isTrue();
         venue.startTimeline(0, cause);
         venue.runMillis(20);
-        expectHistoryLost(resume(name, last + 2));
+        expectToBeAskedForItsTimeline(resume(name, last + 2), last);
+    }
+
+    /** It has lost nothing, but sends the same login as one that has. */
+    @Test
+    void oneThatNamesNoneAndHasOnlyNewResponsesIsNotToldOfALoss() {
+        long last = restOrdersAndRestart(TimelineCause.Restored);
+        BareClient afresh = resume("", 0);
+        long next = afresh.last().number() + 1;
+
+        expectToBeAskedForItsTimeline(resume("", next), last);
+        assertThat(resume(afresh.timeline, next).accepted).isTrue();
     }
 
     @Test
@@ -334,6 +344,12 @@ class TimelineTest {
     private static void expectHistoryLost(BareClient client) {
         assertThat(client.codes()).containsExactly(Code.HISTORY_LOST, Code.IN_THE_FUTURE);
         assertThat(client.lastNotice().text()).startsWith("history was lost");
+        assertThat(client.responses).isEmpty();
+    }
+
+    private static void expectToBeAskedForItsTimeline(BareClient client, long lastStanding) {
+        assertThat(client.codes()).containsExactly(Code.TIMELINE_REQUIRED, Code.IN_THE_FUTURE);
+        assertThat(client.notices.get(0).number()).isEqualTo(lastStanding);
         assertThat(client.responses).isEmpty();
     }
 

@@ -43,6 +43,11 @@ public record Notice(Code code, long number, String text) {
          * login or the subscription follows.
          */
         HISTORY_LOST,
+        /**
+         * The client names no timeline, and the numbers after this one have been used both before and after a loss of history. A refusal
+         * of the login or the subscription follows.
+         */
+        TIMELINE_REQUIRED,
         /** Front ends with the same number may be lost together. Sent once on each connection, if the venue names its zones. */
         ZONE,
         /** Follows Login Accepted. Its text is the addresses of the other front ends in this one's zone, as HOST:PORT with spaces between. */

@@ -27,7 +27,6 @@ import meridian.operator.cluster.Await;
 import meridian.operator.cluster.NodeStatus;
 import meridian.operator.local.Distribution;
 import meridian.operator.upgrade.RollingUpgrade;
-import meridian.operator.upgrade.WindDown;
 import meridian.operator.venue.Venue;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
@@ -217,7 +216,7 @@ final class Changes {
             switch (fault.action()) {
                 case ACTIVATE_VERSION -> Venue.outcome(operator.setVersion(newest));
                 case FINALISE_VERSION -> Venue.outcome(operator.finaliseVersion(newest));
-                default -> WindDown.to(newest - 1, operator);
+                default -> Venue.outcome(operator.setVersion(newest - 1));
             }
             return over(fault, List.of(), beganNanos);
         } finally {

@@ -42,20 +42,16 @@ public final class MigrateCommand extends ClusterCommand {
                     "Only switch this directory to the prepared files that have been copied into it, or with --undo, back.")
     private Path nodeDirectory;
 
-    @Option(names = "--undo", description = "Go back to the old files, for the old release.")
+    @Option(
+            names = "--undo",
+            description = "Go back to the old files, for the old release. Refused once this release has run.")
     private boolean undo;
-
-    @Option(names = "--lose-new-records", description = "With --undo: go back although this release has run.")
-    private boolean loseNewRecords;
 
     @Override
     public Integer call() {
         if (copies != null && (undo || nodeDirectory != null)) {
             throw new OperatorException(
                     "--copies switches nothing, so it goes with neither --undo nor --node-directory");
-        }
-        if (loseNewRecords && !undo) {
-            throw new OperatorException("--lose-new-records goes only with --undo");
         }
         try {
             if (nodeDirectory != null) {
@@ -79,7 +75,7 @@ public final class MigrateCommand extends ClusterCommand {
         StartRecords starts = new StartRecords(target.file());
         starts.requireNoneRunning();
         if (undo) {
-            migration.undo(loseNewRecords);
+            migration.undo();
             starts.forget();
             out().println("The cluster is in data format 6. Start it with the old release.");
         } else {
@@ -110,7 +106,7 @@ public final class MigrateCommand extends ClusterCommand {
         NodeDirectory directory =
                 new NodeDirectory(nodeDirectory.toAbsolutePath().normalize());
         if (undo) {
-            directory.switchBack(loseNewRecords).ifPresent(aside -> out().println(NodeDirectory.describeKept(aside)));
+            directory.switchBack().ifPresent(aside -> out().println("Newer files are kept in " + aside));
             out().println(nodeDirectory + " is as the old release left it.");
         } else {
             String node = directory.switchToNew().map(name -> ", as " + name).orElse("");

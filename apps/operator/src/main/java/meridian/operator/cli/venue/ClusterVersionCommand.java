@@ -1,26 +1,21 @@
 package meridian.operator.cli.venue;
 
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
-import meridian.client.OperatorClient;
 import meridian.client.RejectedException;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
-import meridian.operator.upgrade.WindDown;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.version.ClusterVersions;
-import meridian.protocol.version.KnownVersions;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -32,9 +27,6 @@ import picocli.CommandLine.Option;
             "It decides which messages, state and rules exist. See docs/runbooks/upgrade-and-rollback.md."
         })
 public final class ClusterVersionCommand extends OperatorCommand {
-    /** A replica makes that list once a second. */
-    private static final Duration GUARDED_LIST_AGE = Duration.ofMillis(1_500);
-
     @ArgGroup
     private Change change;
 
@@ -44,8 +36,7 @@ public final class ClusterVersionCommand extends OperatorCommand {
 
         @Option(
                 names = "--roll-back",
-                description =
-                        "Return to the final version, after 'rollback' of any newer rules. It cancels the orders that that version lacks.")
+                description = "Return to the final version, after 'rollback' of any newer rules.")
         private boolean rollBack;
 
         @Option(
@@ -94,7 +85,9 @@ public final class ClusterVersionCommand extends OperatorCommand {
                                 ? "final"
                                 : filesAreFinal(active, nodes)
                                         ? halfFinal(active)
-                                        : "can be rolled back to " + finalised);
+                                        : finalised == ClusterVersions.FIRST
+                                                ? "has no way back"
+                                                : "can be rolled back to " + finalised);
         nodes.stream()
                 .collect(Collectors.groupingBy(
                         node -> node.answered() ? "Know up to " + node.number("cluster_version_max") : "No answer",
@@ -169,41 +162,15 @@ public final class ClusterVersionCommand extends OperatorCommand {
             throw new OperatorException("cluster version " + finalised + " is final, so there is nothing to roll back");
         } else if (filesAreFinal(active, nodes)) {
             throw new OperatorException("cluster version " + active + " is " + halfFinal(active));
+        } else if (finalised == ClusterVersions.FIRST) {
+            throw new OperatorException(
+                    "there is no way back to version 3, which would end protections and cancel timers"
+                            + " without telling their owners. Go on with --finalise 4");
         }
         if (venue().cluster().config().hasStandby()) {
             requireTheOldSitesWord(venue().cluster().awaitLeader(Duration.ofSeconds(10)), replica, nodes);
         }
-        boolean rulesFit = replica.number("rules_in_use") <= KnownVersions.ALL.newestRules(finalised);
-        return finalised == ClusterVersions.FIRST && rulesFit ? windDownTo(finalised, replica) : setVersion(finalised);
-    }
-
-    /** Version 3 has no message in which to tell a maker that its safeguards have ended, so none may be left to trade on without them. */
-    private void refuseGuardedAccounts(NodeStatus replica) {
-        if (replica.number("cluster_version_max") < 5) {
-            return; // Its release cannot say.
-        }
-        LockSupport.parkNanos(GUARDED_LIST_AGE.toNanos());
-        int[] guarded = venue().cluster()
-                .view(replica.node(), "guarded-accounts", int[].class)
-                .orElseThrow(() -> new OperatorException(replica.name() + " did not answer, so nothing was changed"));
-        if (guarded.length > 0) {
-            throw new OperatorException(
-                    "version 3 would end the protections and cancel timers of the accounts " + Arrays.toString(guarded)
-                            + " without telling them. Have them turn those off, or block the accounts until they know");
-        }
-    }
-
-    private int windDownTo(int version, NodeStatus replica) {
-        refuseGuardedAccounts(replica);
-        out().printf(
-                        "Cancelling the orders that version %d lacks. If this is interrupted, run it again,"
-                                + " or stay on version %d with --activate.%n",
-                        version, version + 1);
-        out().flush();
-        try (OperatorClient operator = venue().operator()) {
-            out().printf("Cluster version %d is active (sequence %d).%n", version, WindDown.to(version, operator));
-        }
-        return 0;
+        return setVersion(finalised);
     }
 
     /** A backup of release 0.4.0 would neither end nor copy anything more. It keeps a link to a relay, which is how it shows. */
