@@ -60,3 +60,14 @@ loopback insists on one of them. A front end answers any other first packet with
 
 What remains is a limit: a stock client on plain loopback, or behind a proxy that ends TLS, trusts that last hop.
 On real processes, a proxy on loopback flipped one bit of a quantity in two responses, and a stock client took both. Such a client acts on each packet as it comes and ignores sums, so the only remedy would be to shut it out. `NettyNetworkTest.aStockClientOnLoopbackGetsNoPacketWithoutASum` is expected to fail.
+
+## An attempt to insist on loopback
+
+[One changed line](../../experiments/sums-on-loopback) made front ends demand sums or TLS from their own machine too. The test above then passed, on both transports. These failed:
+
+- Nassau, the stock SoupBinTCP client of `OrderEntryTest`, was refused at its login.
+- So was `trade.py` as it is released, in both its tests, since it sends sums only beyond loopback.
+- Two reproductions of other bugs were tried, and neither could set its scene. None of the outside reproductions' clients sends sums.
+
+It was not kept, because those users would gain nothing. A stock client has neither sums nor TLS, so it could come back only through a proxy on its own machine. The hop from that proxy is plain loopback again, with the same exposure, and the venue cannot see it.
+That hop is a copy in one machine's memory, so it is as safe as the client's own buffers, which no checksum of the venue's can cover either.
