@@ -26,17 +26,21 @@ import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
 import org.bouncycastle.util.IPAddress;
 
-/** Signs certificates for P-256 keys. Its file holds the authorities that are trusted, and the last of them signs. */
-record Authority(X500Name name, PrivateKey privateKey, Instant now) {
+/**
+ * Signs certificates for P-256 keys. Its file holds the authorities that are trusted, and the last of them signs. Every
+ * certificate has the two key identifiers of RFC 5280, without which a strict client refuses it.
+ */
+record Authority(X500Name name, SubjectPublicKeyInfo publicKey, PrivateKey privateKey, Instant now) {
     static final Duration LIFETIME = Duration.ofDays(825);
 
     /** Clients hold a copy of this one, so replacing it is work for all of them. */
@@ -52,13 +56,27 @@ record Authority(X500Name name, PrivateKey privateKey, Instant now) {
             return add(files, commonName, now);
         }
         X509CertificateHolder newest = newestOf(files);
-        Authority authority = new Authority(newest.getSubject(), KeyFiles.privateKey(files.privateKey()), now);
+        Authority authority = new Authority(
+                newest.getSubject(), newest.getSubjectPublicKeyInfo(), KeyFiles.privateKey(files.privateKey()), now);
         if (!hasSigned(newest, authority.sign(authority.draft("trial", newKeyPair(), LIFETIME)))) {
             throw new OperatorException(
                     files.privateKey() + " is not the key of the newest authority in " + files.certificate()
                             + "; copy it from where 'meridian keys --new-authority' was run, or run that again if it was interrupted");
         }
+        if (newest.getExtension(Extension.subjectKeyIdentifier) == null) {
+            authority.addIdentifiersTo(newest, files);
+        }
         return authority;
+    }
+
+    /** For an authority from before 0.6.0. Its name and key stay, so both forms vouch for all that either has signed (journal/940). */
+    private void addIdentifiersTo(X509CertificateHolder own, Identity files)
+            throws IOException, GeneralSecurityException {
+        X509v3CertificateBuilder again =
+                new X509v3CertificateBuilder(name, newSerial(), own.getNotBefore(), own.getNotAfter(), name, publicKey);
+        List<X509CertificateHolder> trusted = new ArrayList<>(KeyFiles.certificates(files.certificate()));
+        trusted.set(trusted.size() - 1, sign(asAnAuthority(withIdentifiers(again, publicKey))));
+        KeyFiles.writePem(files.certificate(), trusted, KeyFiles.PUBLIC);
     }
 
     static X509CertificateHolder newestOf(Identity files) throws IOException {
@@ -80,11 +98,8 @@ record Authority(X500Name name, PrivateKey privateKey, Instant now) {
     static Authority add(Identity files, String commonName, Instant now) throws IOException, GeneralSecurityException {
         KeyPair pair = newKeyPair();
         String uniqueName = commonName + " " + new BigInteger(SUFFIX_BITS, new SecureRandom()).toString(16);
-        Authority authority = new Authority(nameOf(uniqueName), pair.getPrivate(), now);
-        X509v3CertificateBuilder certificate = authority
-                .draft(uniqueName, pair, OWN_LIFETIME)
-                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+        Authority authority = new Authority(nameOf(uniqueName), publicKeyOf(pair), pair.getPrivate(), now);
+        X509v3CertificateBuilder certificate = asAnAuthority(authority.draft(uniqueName, pair, OWN_LIFETIME));
         List<X509CertificateHolder> trusted = new ArrayList<>(KeyFiles.certificates(files.certificate()));
         trusted.add(authority.sign(certificate));
         KeyFiles.save(files, pair.getPrivate(), trusted);
@@ -104,12 +119,13 @@ record Authority(X500Name name, PrivateKey privateKey, Instant now) {
         KeyFiles.save(files, pair.getPrivate(), List.of(sign(certificate)));
     }
 
-    /** Whether the newest of the authorities has signed the certificate for these hosts, and it is not near its end. */
+    /** Whether the newest of the authorities has signed the certificate for these hosts, with identifiers, and it is not near its end. */
     static boolean stillVouchesFor(Identity authorities, Identity files, Instant now, String... hosts)
             throws IOException {
         X509CertificateHolder newest = newestOf(authorities);
         return KeyFiles.certificates(files.certificate()).stream()
                 .anyMatch(certificate -> hasSigned(newest, certificate)
+                        && certificate.getExtension(Extension.authorityKeyIdentifier) != null
                         && certificate.getNotAfter().toInstant().isAfter(now.plus(KeyMaker.RENEWAL))
                         && Objects.equals(
                                 hosts.length == 0 ? null : hostNames(hosts),
@@ -124,14 +140,39 @@ record Authority(X500Name name, PrivateKey privateKey, Instant now) {
                 .toArray(GeneralName[]::new));
     }
 
-    private X509v3CertificateBuilder draft(String commonName, KeyPair pair, Duration lifetime) {
-        return new JcaX509v3CertificateBuilder(
+    private X509v3CertificateBuilder draft(String commonName, KeyPair pair, Duration lifetime)
+            throws IOException, GeneralSecurityException {
+        X509v3CertificateBuilder certificate = new X509v3CertificateBuilder(
                 name,
-                new BigInteger(SERIAL_BITS, new SecureRandom()),
+                newSerial(),
                 Date.from(now.minus(CLOCK_SLACK)),
                 Date.from(now.plus(lifetime)),
                 nameOf(commonName),
-                pair.getPublic());
+                publicKeyOf(pair));
+        return withIdentifiers(certificate, publicKeyOf(pair));
+    }
+
+    private X509v3CertificateBuilder withIdentifiers(X509v3CertificateBuilder certificate, SubjectPublicKeyInfo subject)
+            throws IOException, GeneralSecurityException {
+        JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
+        return certificate
+                .addExtension(Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(subject))
+                .addExtension(
+                        Extension.authorityKeyIdentifier, false, identifiers.createAuthorityKeyIdentifier(publicKey));
+    }
+
+    private static X509v3CertificateBuilder asAnAuthority(X509v3CertificateBuilder certificate) throws IOException {
+        return certificate
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+    }
+
+    private static BigInteger newSerial() {
+        return new BigInteger(SERIAL_BITS, new SecureRandom());
+    }
+
+    private static SubjectPublicKeyInfo publicKeyOf(KeyPair pair) {
+        return SubjectPublicKeyInfo.getInstance(pair.getPublic().getEncoded());
     }
 
     private X509CertificateHolder sign(X509v3CertificateBuilder certificate) throws GeneralSecurityException {

@@ -12,14 +12,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.PrivateKey;
+import java.security.cert.CertificateEncodingException;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import meridian.platform.Keys.Identity;
 import meridian.platform.disk.SharedDisk;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import meridian.platform.net.Pem;
 import org.bouncycastle.cert.X509CertificateHolder;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 
@@ -34,21 +35,22 @@ final class KeyFiles {
     static List<X509CertificateHolder> certificates(Path file) throws IOException {
         List<X509CertificateHolder> all = new ArrayList<>();
         if (Files.exists(file)) {
-            try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
-                while (parser.readObject() instanceof X509CertificateHolder certificate) {
-                    all.add(certificate);
+            try {
+                for (X509Certificate certificate : Pem.certificates(file)) {
+                    all.add(new JcaX509CertificateHolder(certificate));
                 }
-            }
-            if (all.isEmpty()) {
-                throw new IOException(file + " holds no certificate");
+            } catch (IllegalArgumentException | CertificateEncodingException e) {
+                throw new IOException(e.getMessage(), e);
             }
         }
         return all;
     }
 
     static PrivateKey privateKey(Path file) throws IOException {
-        try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
-            return new JcaPEMKeyConverter().getPrivateKey((PrivateKeyInfo) parser.readObject());
+        try {
+            return Pem.privateKey(file);
+        } catch (IllegalArgumentException e) {
+            throw new IOException(e.getMessage(), e);
         }
     }
 

@@ -73,7 +73,7 @@ class AuthorityKeyTest {
 
     private void signWithTheOldKeyInTheNewName() throws IOException, GeneralSecurityException {
         Authority newest = Authority.loadOrCreate(keys.nodeAuthority(), "unused", Instant.now());
-        new Authority(newest.name(), KeyFiles.privateKey(oldKey), newest.now())
+        new Authority(newest.name(), newest.publicKey(), KeyFiles.privateKey(oldKey), newest.now())
                 .issue(keys.node(relay.name()), relay.name(), relay.hosts().toArray(String[]::new));
     }
 }

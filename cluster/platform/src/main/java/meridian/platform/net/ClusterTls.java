@@ -1,7 +1,6 @@
 package meridian.platform.net;
 
 import io.netty.handler.ssl.SslContextBuilder;
-import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PrivateKey;
@@ -69,11 +68,11 @@ public final class ClusterTls {
         return Pem.certificate(readable(identity.certificate()));
     }
 
-    static File readable(Path file) {
+    static Path readable(Path file) {
         if (!Files.isReadable(file)) {
             throw new ConfigException(
                     "cannot read " + file + "; make it with 'meridian keys' and copy it to this machine");
         }
-        return file.toFile();
+        return file;
     }
 }

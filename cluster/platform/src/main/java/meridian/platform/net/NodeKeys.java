@@ -197,8 +197,7 @@ public final class NodeKeys {
         }
         List<ByteBuffer> contents = new ArrayList<>();
         for (Path file : files) {
-            contents.add(
-                    ByteBuffer.wrap(Files.readAllBytes(ClusterTls.readable(file).toPath())));
+            contents.add(ByteBuffer.wrap(Files.readAllBytes(ClusterTls.readable(file))));
         }
         if (contents.equals(filesInUse)) {
             return false;

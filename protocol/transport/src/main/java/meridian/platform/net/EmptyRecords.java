@@ -13,17 +13,18 @@ final class EmptyRecords {
 
     private static final long NANOS_PER_RECORD = TimeUnit.SECONDS.toNanos(1);
 
-    /** One record can hold thousands of key updates, so after the handshake a long one counts as several. */
+    /** The JDK's engine takes thousands of key updates from one record, so there a long one may count as several. */
     private static final int BYTES_PER_RECORD = 32;
 
     private long paidUpNanos = System.nanoTime();
 
-    void charge(int recordBytes, boolean established) throws SSLException {
+    /** A record is refused for the debt before it, and not for its length, which may all be padding. */
+    void charge(int recordBytes, boolean mayHoldMany) throws SSLException {
         long now = System.nanoTime();
-        int records = established ? 1 + recordBytes / BYTES_PER_RECORD : 1;
-        long owedNanos = Math.max(0, paidUpNanos - now) + records * NANOS_PER_RECORD;
-        paidUpNanos = now + owedNanos;
-        if (owedNanos > RECORDS_AT_ONCE * NANOS_PER_RECORD) {
+        int records = mayHoldMany ? 1 + recordBytes / BYTES_PER_RECORD : 1;
+        long owedNanos = Math.max(0, paidUpNanos - now);
+        paidUpNanos = now + owedNanos + records * NANOS_PER_RECORD;
+        if (owedNanos > (RECORDS_AT_ONCE - 1) * NANOS_PER_RECORD) {
             throw new SSLException("too many TLS records without data");
         }
     }

@@ -10,7 +10,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.internal.tcnative.SSL;
-import java.io.File;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -44,7 +43,7 @@ public final class Tls {
 
     /** For a client, which checks the venue's certificate and proves itself with a password. */
     public static Tls trusting(Path nodeAuthorityCertificate) {
-        SslContext connecting = forClients(client(nodeAuthorityCertificate.toFile()));
+        SslContext connecting = forClients(client(nodeAuthorityCertificate));
         Trust fixed = () -> connecting;
         return new Tls(() -> fixed);
     }
@@ -97,8 +96,8 @@ public final class Tls {
         return engine;
     }
 
-    static SslContextBuilder client(File authority) {
-        return client().trustManager(authority);
+    static SslContextBuilder client(Path authority) {
+        return client().trustManager(Pem.certificates(authority));
     }
 
     static SslContextBuilder client() {

@@ -2,6 +2,7 @@ package meridian.platform.net;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.util.ReferenceCountUtil;
 import java.nio.ByteBuffer;
 import javax.net.ssl.SSLEngine;
@@ -77,7 +78,8 @@ final class TlsRecords {
             received.skipBytes(result.bytesConsumed());
             plain.writerIndex(plain.writerIndex() + result.bytesProduced());
             if (result.bytesProduced() == 0 && emptyRecords != null) {
-                emptyRecords.charge(length, established);
+                // BoringSSL refuses whatever follows a key update in its record, as RFC 8446 demands.
+                emptyRecords.charge(length, established && !(engine instanceof ReferenceCountedOpenSslEngine));
             }
             if (!oblige(result.getHandshakeStatus(), reply) && result.bytesConsumed() == 0 && !heardGoodbye) {
                 throw new SSLException("a record was not taken: " + result.getStatus());
