@@ -12,17 +12,24 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import meridian.operator.OperatorException;
 import meridian.platform.config.TextFile;
+import meridian.protocol.Credential;
 
 /** The passwords of the sessions that the command line may use, in a file that only its owner can read. */
 public record Passwords(Path file) {
     public static final int FIRST_OPERATOR = 1;
 
-    /** Too long for a trader's login, with quotes around it or a comment after it. */
-    private static final Pattern DECORATED = Pattern.compile("(?=.{11})(\".*\"|'.*'|.*\\s#.*)");
+    /** Quotes around a password, or a comment after it. */
+    private static final String DECORATIONS = "\".*\"|'.*'|.*\\s#.*";
+
+    /** Too long for a login. */
+    private static final Pattern DECORATED = Pattern.compile("(?=.{11})(" + DECORATIONS + ")");
+
+    /** Short enough to be a password as it stands, so only the venue can tell. */
+    private static final Pattern PERHAPS_DECORATED = Pattern.compile(DECORATIONS);
 
     private static final String REQUESTED = "# requested: ";
     private static final String REFUSED = "# refused: ";
-    private static final Pattern LINE = Pattern.compile("|#.*|(?<session>\\d+)\\s*=\\s*(?<password>.*)");
+    private static final Pattern LINE = Pattern.compile("|#.*|(?<session>\\d+)\\h*=\\h*(?<password>.*)");
 
     public static Passwords beside(Path clusterFile) {
         return new Passwords(clusterFile.resolveSibling("passwords"));
@@ -47,7 +54,7 @@ public record Passwords(Path file) {
         int lineNumber = 0;
         List<String> lines = lines();
         for (int index = 0; index < lines.size(); index++) {
-            Matcher line = LINE.matcher(lines.get(index).strip());
+            Matcher line = LINE.matcher(lines.get(index));
             if (!line.matches()) {
                 throw new OperatorException(file + ", line " + (index + 1) + " is not of the form SESSION=PASSWORD");
             }
@@ -60,12 +67,28 @@ public record Passwords(Path file) {
             throw new OperatorException(
                     file + ", line " + lineNumber + ": leave out the quotes, and put a comment on a line of its own");
         }
+        try {
+            password.ifPresent(Credential::requireCarriable);
+        } catch (IllegalArgumentException e) {
+            throw new OperatorException(file + ", line " + lineNumber + ": " + e.getMessage(), e);
+        }
         return password;
     }
 
+    /** To follow the venue's word that a password is wrong. It is empty unless the line shows a likely cause. */
+    String hintFor(int sessionId) {
+        return PERHAPS_DECORATED.matcher(find(sessionId).orElse("")).matches()
+                ? ". In " + file + ", quotes around a password or a comment after it count as a part of it"
+                : "";
+    }
+
+    /** No password has a no-break space, so that is a blank like any other. */
     private List<String> lines() {
         try {
-            return TextFile.read(file).lines().toList();
+            return TextFile.read(file)
+                    .lines()
+                    .map(line -> line.replaceAll("^\\h+|\\h+$", "").strip())
+                    .toList();
         } catch (IOException e) {
             throw new OperatorException(e.getMessage(), e);
         }
@@ -95,7 +118,7 @@ public record Passwords(Path file) {
                 pending.add(password);
             } else if (line.startsWith(REFUSED + key)) {
                 pending.remove(password);
-            } else if (line.replace(" ", "").startsWith(key)) {
+            } else if (line.replaceAll("\\h", "").startsWith(key)) {
                 pending.clear();
             }
         }

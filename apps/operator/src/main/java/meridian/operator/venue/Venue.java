@@ -79,7 +79,17 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
     }
 
     private <T> T inTurn(Supplier<T> use) {
-        return takesOver ? use.get() : SessionTurn.during(cluster, passwords, sessionId, use);
+        return explained(() -> takesOver ? use.get() : SessionTurn.during(cluster, passwords, sessionId, use));
+    }
+
+    /** Adds the likely cause to the refusal of a password, if the file shows one. */
+    private <T> T explained(Supplier<T> use) {
+        try {
+            return use.get();
+        } catch (SessionException | QueryException refusal) {
+            String hint = refusal.getMessage().contains("password") ? passwords.hintFor(sessionId) : "";
+            throw hint.isEmpty() ? refusal : new OperatorException(refusal.getMessage() + hint, refusal);
+        }
     }
 
     /** A number beyond all that had been confirmed to anybody before the call: that of a login, which ends the session's last. */
@@ -91,7 +101,7 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
 
     /** Market data's ports take queries too, so no command depends on the risk replicas. */
     public <T> T query(Function<QueryClient, T> question) {
-        return queryAs(sessionId, password(), question);
+        return explained(() -> queryAs(sessionId, password(), question));
     }
 
     private <T> T queryAs(int askerId, String askersPassword, Function<QueryClient, T> question) {

@@ -21,7 +21,7 @@ class PasswordsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a\\nb", "ends\\", "a=b #c", "=:!"})
+    @ValueSource(strings = {"a\\nb", "ends\\", "a=b #c", "=:!", "\"quoted\""})
     void aPasswordReadsBackAsItWasWritten(String password) {
         passwords.put(1, password);
         passwords.put(2, "next");
@@ -31,7 +31,14 @@ class PasswordsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"\uFEFF1=secret", "1=secret \r\n", "\n # note\n 1 = secret", "1=old\n11=other\n1=secret"})
+    @ValueSource(
+            strings = {
+                "\uFEFF1=secret",
+                "1=secret \r\n",
+                "1\u00A0=\u00A0secret\u00A0\n",
+                "\n # note\n 1 = secret",
+                "1=old\n11=other\n1=secret"
+            })
     void aFileAsPeopleSaveItGivesTheSamePassword(String content) throws IOException {
         Files.writeString(passwords.file(), content);
 
@@ -46,6 +53,22 @@ class PasswordsTest {
         assertThatThrownBy(() -> passwords.of(1))
                 .hasMessageContainingAll("line 2", "quotes", "comment")
                 .hasMessageNotContaining("secret");
+    }
+
+    @Test
+    void quotesThatMayBeAPartOfThePasswordAreNamedOnlyIfTheVenueRefusesIt() throws IOException {
+        Files.writeString(passwords.file(), "1=\"short\"\n2=short");
+
+        assertThat(passwords.hintFor(1)).contains("quotes").doesNotContain("short");
+        assertThat(passwords.hintFor(2)).isEmpty();
+    }
+
+    @Test
+    void aLetterThatNoPasswordHasIsNamedByItsLine() throws IOException {
+        Files.writeString(passwords.file(), "2=other\n1=\u201Csecret\u201D");
+
+        assertThatThrownBy(() -> passwords.of(1)).hasMessageContainingAll("line 2", "ASCII");
+        assertThat(passwords.of(2)).isEqualTo("other");
     }
 
     @Test

@@ -79,6 +79,12 @@ public record TomlTable(String place, JsonNode content) {
         if (path.matches("(?sU)\\s.*|.*\\s|.*\\p{Cntrl}.*")) {
             throw refusal(key, complaint(content.path(key)) + "; remove the blank or control character");
         }
+        if (path.matches("~[\\w.-]*(/.*)?")) {
+            throw refusal(
+                    key,
+                    complaint(content.path(key)) + ", since only a shell knows what ~ stands for; give the whole path."
+                            + " If it is in use already, it lies beside this file, so write \"./" + path + "\"");
+        }
         return path;
     }
 

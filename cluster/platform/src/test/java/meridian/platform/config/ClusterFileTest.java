@@ -83,6 +83,16 @@ class ClusterFileTest {
     }
 
     @Test
+    void aTildeIsNotTakenForAFolderOfThatName() throws IOException {
+        String text = Files.readString(file);
+
+        Files.writeString(file, text.replaceFirst("directory = \".*\"", "directory = \"~/x\""));
+        assertThatThrownBy(() -> ClusterFile.read(file)).hasMessageContainingAll("'directory'", "\"./~/x\"");
+        Files.writeString(file, text.replaceFirst("directory = \".*\"", "directory = \"./~/x\""));
+        assertThat(ClusterFile.read(file).nodes().get(0).directory()).isEqualTo(file.resolveSibling("~/x"));
+    }
+
+    @Test
     void gatewayReplicasAloneWouldServeNobody() throws IOException {
         Files.writeString(file, Files.readString(file).replace("[\"orders\"]", "[\"relay\"]"));
 
