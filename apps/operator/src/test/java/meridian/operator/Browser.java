@@ -3,6 +3,7 @@ package meridian.operator;
 import java.io.File;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
@@ -65,6 +66,20 @@ final class Browser implements AutoCloseable {
 
     void click(String id) {
         driver.findElement(By.id(id)).click();
+    }
+
+    void choose(String id, String option) {
+        await(id, Pattern.quote(option));
+        driver.findElement(By.id(id))
+                .findElement(By.xpath("option[.='" + option + "']"))
+                .click();
+    }
+
+    /** A window cannot be as narrow as a phone, so this is emulated. */
+    void resize(int widthPixels) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", widthPixels, "height", 1100, "deviceScaleFactor", 1, "mobile", false));
     }
 
     Object run(String script) {

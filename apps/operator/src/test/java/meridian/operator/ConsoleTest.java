@@ -47,6 +47,7 @@ class ConsoleTest {
             cluster.form(Set.of());
             cluster.awaitReady(Duration.ofMinutes(3));
             ExampleVenue.seed(cluster.venue());
+            cluster.indexFeed().start(LAUNCH, List.of());
             page.open(Console.address(cluster.config()));
 
             showsTheNodesAndATrade();

@@ -13,6 +13,7 @@ import meridian.platform.NodeRole;
 import meridian.protocol.Channel;
 import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
+import meridian.replica.serve.BookStates;
 import meridian.replica.serve.FrontEnds;
 import meridian.replica.serve.PacedLooks;
 import meridian.replica.serve.Queries;
@@ -27,10 +28,12 @@ final class Publisher implements Role {
     private final PacedLooks operators;
     private final Queries queries;
     private final Display display;
+    private final BookStates books;
 
     Publisher(ReplicaContext replica) {
         looks = new PacedLooks(replica);
         display = new Display(replica);
+        books = new BookStates(replica);
         frontEnds = new FrontEnds(
                 replica,
                 NodeRole.MARKETDATA,
@@ -59,6 +62,7 @@ final class Publisher implements Role {
 
     @Override
     public int poll(long nowNanos) {
+        books.poll(nowNanos);
         return frontEnds.outlets().poll(nowNanos)
                 + looks.poll(nowNanos)
                 + operators.poll(nowNanos)

@@ -5,6 +5,7 @@ import meridian.protocol.Channel;
 import meridian.replica.ReplicaContext;
 import meridian.replica.Role;
 import meridian.replica.RoleFactory;
+import meridian.replica.serve.BookStates;
 import meridian.risk.liquidation.Heartbeat;
 import meridian.risk.liquidation.Liquidator;
 import meridian.risk.liquidation.Proposer;
@@ -21,15 +22,18 @@ public final class Risk implements RoleFactory {
         Liquidator liquidator = new Liquidator(replica);
         Heartbeat heartbeat = new Heartbeat(
                 Proposer.of(replica), liquidator, replica.node().clock().nanoTime());
-        return new RiskRole(new QueryPort(replica), liquidator, heartbeat, new VenueWatch(replica));
+        return new RiskRole(
+                new QueryPort(replica), liquidator, heartbeat, new VenueWatch(replica), new BookStates(replica));
     }
 
-    private record RiskRole(QueryPort queries, Liquidator liquidator, Heartbeat heartbeat, VenueWatch watch)
+    private record RiskRole(
+            QueryPort queries, Liquidator liquidator, Heartbeat heartbeat, VenueWatch watch, BookStates books)
             implements Role {
         @Override
         public int poll(long nowNanos) {
             heartbeat.poll(nowNanos);
             watch.poll(nowNanos);
+            books.poll(nowNanos);
             return liquidator.poll(nowNanos) + queries.poll(nowNanos);
         }
 

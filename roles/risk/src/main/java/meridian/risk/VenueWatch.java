@@ -23,6 +23,7 @@ import meridian.replica.ReplicaContext;
 final class VenueWatch {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int NEAR_CEILING_PERCENT = 50;
+    private static final String NO_QUORUM = "no_price_quorum";
 
     private record Seen(long insuranceFund, List<InstrumentView> books) {}
 
@@ -86,7 +87,12 @@ final class VenueWatch {
         List<InstrumentView> perpetuals = books.stream()
                 .filter(book -> book.listing().kind() == InstrumentKind.Perpetual)
                 .toList();
-        booksWithoutQuorum.set(report("no_price_quorum", perpetuals, book -> freshFeeds(book) < book.quorum()));
+        Set<String> lacked = symbolsByEvent.getOrDefault(NO_QUORUM, Set.of());
+        booksWithoutQuorum.set(report(NO_QUORUM, perpetuals, book -> freshFeeds(book) < book.quorum()));
+        report(
+                "price_quorum_back",
+                perpetuals,
+                book -> lacked.contains(book.listing().symbol()) && freshFeeds(book) >= book.quorum());
         booksWithSilentFeed.set(report(
                 "silent_price_feed",
                 perpetuals,

@@ -17,11 +17,15 @@ public final class Console {
             "console.js",
             "sources.js",
             "dom.js",
+            "survey.js",
+            "verdict.js",
             "nodes.js",
             "charts.js",
             "book.js",
             "timeline.js",
             "sessions.js");
+
+    private static final int ADDRESSES_GIVEN = 3;
 
     private Console() {}
 
@@ -39,7 +43,7 @@ public final class Console {
                 "targets",
                 parameters ->
                         cluster.nodes().stream().map(Console::scrapeTarget).toList());
-        admin.action("disable-session", new DisableSessionAction(cluster));
+        admin.action("disable-session", new DisableSessionAction(cluster, admin));
         Survey survey = new Survey(cluster, host::newAdminClient);
         admin.publicView(
                 "cluster",
@@ -49,7 +53,15 @@ public final class Console {
     }
 
     public static String address(ClusterConfig cluster) {
-        return cluster.adminUrl(byPreference(cluster).get(0)) + "/";
+        return addresses(cluster).get(0);
+    }
+
+    /** A few, so that one is likely to answer whatever has failed. The page lists them all. */
+    public static List<String> addresses(ClusterConfig cluster) {
+        return byPreference(cluster).stream()
+                .limit(ADDRESSES_GIVEN)
+                .map(node -> cluster.adminUrl(node) + "/")
+                .toList();
     }
 
     /** In the form of Prometheus's HTTP service discovery. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -12,6 +13,7 @@ import java.util.function.Supplier;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
 import meridian.platform.admin.AdminClient;
 import meridian.platform.admin.Confidential;
 
@@ -74,9 +76,13 @@ final class Survey {
                 .put("name", config.name())
                 .put("time_ms", System.currentTimeMillis());
         ArrayNode nodes = survey.putArray("nodes");
-        cluster.statuses(config.nodes(), PATIENCE).stream()
-                .map(NodeStatus::report)
-                .forEach(nodes::add);
+        List<String> hosts =
+                config.nodes().stream().map(NodeConfig::host).distinct().toList();
+        for (NodeStatus status : cluster.statuses(config.nodes(), PATIENCE)) {
+            nodes.add(((ObjectNode) status.report())
+                    .put("id", status.node().id())
+                    .put("machine", hosts.indexOf(status.node().host())));
+        }
         return survey;
     }
 }

@@ -1,8 +1,16 @@
-import {byId, count, row, setText, timeOfDay} from './dom.js';
+import {byId, count, row, setRows, setText, timeOfDay} from './dom.js';
 
 const LISTING_INTERVAL_MS = 10_000;
+const COMPARING_INTERVAL_MS = 5000;
+const TRADES_KEPT = 20;
 
 let listedAt = -Infinity;
+let compared = {at: -Infinity};
+
+/** One book's prices must never stand under another's name. */
+export function offerBooks() {
+  byId('instrument').addEventListener('change', () => showNothing(''));
+}
 
 export async function showBook(sources) {
   const choice = byId('instrument');
@@ -10,17 +18,37 @@ export async function showBook(sources) {
     await listInstruments(sources, choice);
   }
   const instrument = choice.value;
-  const reply = instrument ? await sources.ask(`/view/book?instrument=${instrument}`) : null;
+  const path = `/view/book?instrument=${instrument}`;
+  const reply = instrument ? await sources.ask(path) : null;
   const book = reply?.answer;
-  byId('market').classList.toggle('stale', !book?.bids);
+  if (instrument !== choice.value) {
+    return;
+  }
   if (!book?.bids) {
-    const orRefused = location.protocol === 'https:' ? ', or no operator\'s certificate' : '';
-    setText('book-status', `no market data${orRefused}`);
-  } else if (instrument === choice.value) {
-    setText('book-status', `${book.status}, rules ${book.rules}, at ${count(book.sequence)}`);
-    showLevels(book);
-    byId('trades').replaceChildren(...book.trades.map(trade =>
-      row([trade.price, trade.side], [trade.quantity, 'number'], [timeOfDay(trade.time_ms), 'number muted'])));
+    showNothing(`no market data${location.protocol === 'https:' ? ', or no operator\'s certificate' : ''}`);
+    return;
+  }
+  setText('book-status', `${book.status}, rules ${book.rules}, at ${count(book.sequence)}`);
+  setText('perpetual', book.mark ? `Mark ${book.mark}, open interest ${book.open_interest}` : '');
+  showLevels(book);
+  setRows('trades', book.trades.map(trade =>
+    row([trade.price, trade.side], [trade.quantity, 'number'], [timeOfDay(trade.time_ms), 'number muted'])));
+  if (book.trades.length < TRADES_KEPT) {
+    lookForMoreTrades(sources, path, reply.from);
+  }
+}
+
+function showNothing(why) {
+  setText('book-status', why);
+  setText('perpetual', '');
+  ['asks', 'bids', 'trades'].forEach(id => setRows(id, []));
+}
+
+/** A replica remembers only the trades since it started, so another may know more. */
+function lookForMoreTrades(sources, path, from) {
+  if (compared.path !== path || compared.from !== from || performance.now() - compared.at > COMPARING_INTERVAL_MS) {
+    compared = {path, from, at: performance.now()};
+    sources.preferBest(path, book => book.trades?.length ?? 0);
   }
 }
 
@@ -41,6 +69,6 @@ function showLevels({bids, asks}) {
     element.style.setProperty('--depth', `${100 * depth / deepest}%`);
     return element;
   });
-  byId('asks').replaceChildren(...rows(asks, 'sell').reverse());
-  byId('bids').replaceChildren(...rows(bids, 'buy'));
+  setRows('asks', rows(asks, 'sell').reverse());
+  setRows('bids', rows(bids, 'buy'));
 }

@@ -11,15 +11,24 @@ export function showTraffic(source, survey) {
   const frontEnds = survey.nodes.filter(node => 'requests' in node);
   // Two sources' clocks differ, so a rate needs two surveys from the same one.
   if (previous?.source === source && survey.time_ms > previous.timeMillis) {
-    const sample = measure(frontEnds, (survey.time_ms - previous.timeMillis) / 1000);
-    samples = [...samples.filter(old => sample.at - old.at < WINDOW_MS), sample];
-    setText('rate', count(sample.rate));
-    setText('p50', duration(sample.p50));
-    setText('p99', duration(sample.p99));
-    drawRate();
-    drawLatency();
+    add(measure(frontEnds, (survey.time_ms - previous.timeMillis) / 1000));
   }
   previous = {source, timeMillis: survey.time_ms, frontEnds};
+}
+
+/** Leaves a gap in each line. */
+export function showNoTraffic() {
+  previous = undefined;
+  add({at: performance.now(), rate: null, p50: null, p99: null});
+}
+
+function add(sample) {
+  samples = [...samples.filter(old => sample.at - old.at < WINDOW_MS), sample];
+  setText('rate', sample.rate === null ? '–' : count(sample.rate));
+  setText('p50', duration(sample.p50));
+  setText('p99', duration(sample.p99));
+  drawRate();
+  drawLatency();
 }
 
 function measure(frontEnds, seconds) {

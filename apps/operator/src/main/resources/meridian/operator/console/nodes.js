@@ -1,7 +1,8 @@
-import {byId, count, plural, row, setText} from './dom.js';
+import {count, plural, row, setRows, setText} from './dom.js';
+import {answered} from './survey.js';
+import {showVerdict, verdict} from './verdict.js';
 
-export const answered = node => 'pid' in node;
-export const hasRole = (node, role) => node.role.split('+').includes(role);
+let known = [];
 
 export function showNodes(nodes) {
   const head = Math.max(0, ...nodes.map(node => node.sequence ?? 0));
@@ -13,46 +14,24 @@ export function showNodes(nodes) {
   setText('sequence', count(head));
   setText('sessions', `${plural(sessions, 'session')} logged in`);
   showVerdict(...verdict(nodes, leader));
-  byId('nodes').replaceChildren(...nodes.map(node => nodeRow(node, head, leader)));
+  setRows('nodes', nodes.map(node => nodeRow(node, head, leader)));
+  known = nodes;
 }
 
-export function showVerdict(className, textContent) {
-  Object.assign(byId('verdict'), {className, textContent});
+/** An old picture must never pass for a healthy cluster. */
+export function forgetNodes(why) {
+  showVerdict('bad', `Unknown. ${why}`);
+  ['leader', 'sequence'].forEach(id => setText(id, '–'));
+  ['term', 'sessions', 'source'].forEach(id => setText(id, ''));
+  setRows('nodes', known.map(node => row(node.name, roleOf(node), ['unknown', 'dot muted'], '', '', '', '')));
 }
 
-function verdict(nodes, leader) {
-  const ready = nodes.filter(node => node.ready);
-  const disks = nodes.some(node => node.disk_full) ? ', and a disk is full' : '';
-  if (!leader) {
-    return ['bad', `Not trading: no sequencer leads${disks}`];
-  }
-  if (!['gateway', 'orders'].every(role => ready.some(node => hasRole(node, role)))) {
-    return ['bad', `Not trading: ${whyNoOrders(nodes, ready)}${disks}`];
-  }
-  const diskLevel = Math.max(...ready.map(node => node.venue_disk_level ?? 0));
-  if (diskLevel > 0) {
-    return ['bad', diskLevel > 1 ? 'Not trading: the disks are full' : 'Closing orders only: the disks are low'];
-  }
-  return ready.length === nodes.length
-    ? ['good', `Trading: all ${nodes.length} nodes are ready`]
-    : ['warn', `Trading: ${ready.length} of ${nodes.length} nodes are ready`];
-}
-
-/** The cause that lies furthest upstream. */
-function whyNoOrders(nodes, ready) {
-  if (nodes.some(node => node.unvouched)) {
-    return 'relays have no majority of sequencers';
-  }
-  if (nodes.some(node => node.uncertified)) {
-    return 'no majority of witnesses agrees';
-  }
-  return ready.some(node => hasRole(node, 'gateway')) ? 'no front end takes orders' : 'no gateway replica is ready';
-}
+const roleOf = node => [node.role.replaceAll('+', ', '), 'muted'];
 
 function nodeRow(node, head, leader) {
-  const role = [node.role.replaceAll('+', ', '), 'muted'];
+  const role = roleOf(node);
   if (!answered(node)) {
-    return row(node.name, role, ['down', 'dot bad'], '', '', '', ['does not answer', 'bad']);
+    return row(node.name, role, ['down', 'dot bad'], '', '', '', [node.not_ready.join(', '), 'bad']);
   }
   return row(
     node.name,

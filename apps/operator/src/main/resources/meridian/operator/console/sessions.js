@@ -6,8 +6,14 @@ export function offerSessionActions() {
     event.preventDefault();
     const {session, as, password} = Object.fromEntries(new FormData(form));
     form.elements.password.value = '';
+    // A browser would refuse to send some others, and would silently trim the rest.
+    if (!/^[!-~]([ -~]*[!-~])?$/.test(password)) {
+      show('bad', 'A password is printable ASCII, with no space at either end');
+      return;
+    }
     show('muted', 'Waiting for the venue');
-    show(...await ask(new URLSearchParams({session, as, disabled: event.submitter.value}), password));
+    const query = {session: Number(session), as: Number(as), disabled: event.submitter.value};
+    show(...await ask(new URLSearchParams(query), password));
   });
 }
 
@@ -23,7 +29,7 @@ async function ask(query, password) {
       ? ['good', `Session ${session} is ${disabled ? 'disabled' : 'enabled'} (sequence ${count(sequence)})`]
       : ['bad', error];
   } catch {
-    return ['bad', `${location.host} did not answer. Open the console at another node, and ask again`];
+    return ['bad', `${location.host} did not answer. Open the console at one of the addresses below, and ask again`];
   }
 }
 

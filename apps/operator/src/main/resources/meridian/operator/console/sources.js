@@ -22,6 +22,16 @@ export class Sources {
     }
     return null;
   }
+
+  /** From now on asks first the node whose answer to this has the highest score. */
+  async preferBest(path, score) {
+    const scores = new Map(await Promise.all(this.#nodes.map(async node => {
+      const answer = await get(node.url + path);
+      node.shunnedUntil = answer ? 0 : node.shunnedUntil;
+      return [node, answer ? score(answer) : -1];
+    })));
+    this.#nodes.sort((one, other) => scores.get(other) - scores.get(one));
+  }
 }
 
 /** Resolves to null on any failure. */

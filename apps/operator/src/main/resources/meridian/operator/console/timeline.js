@@ -1,31 +1,44 @@
-import {byId, count, row, timeOfDay} from './dom.js';
-import {answered} from './nodes.js';
+import {count, row, setRows, timeOfDay} from './dom.js';
+import {answered} from './survey.js';
 
 const EVENTS_KEPT = 3000;
 const LINES_SHOWN = 200;
 const TOGETHER_MS = 10_000;
 const NAMES_SHOWN = 2;
 const TONES = [
-  [/fence|diverged|differ|cut_off|silent|no_majority|override|damage|failed|unre|unusable|forked|dissent/, 'bad'],
+  [/back$/, 'good'],
+  [/fence|diverged|differ|cut_off|silent|no_majority|override|damage|failed|error|no_price_quorum|unre|unusable|forked|dissent/, 'bad'],
   [/throttled|slow_link|gap/, 'warn'],
   [/election|handover|switch|members/, 'accent'],
-  [/live|snapshot|restored|repaired|majority_back/, 'good'],
+  [/live|snapshot|restored|repaired/, 'good'],
 ];
 
 // A node forgets its events when it stops, so the page keeps what it has seen.
 let events = new Map();
-let answering = new Set();
+let lastSeen = new Map();
+const fallen = new Set();
 
 export function showTimeline({nodes, time_ms}) {
   for (const node of nodes) {
-    const fellSilent = answering.has(node.name) && !answered(node);
-    for (const event of fellSilent ? [{time_ms, kind: 'silent', detail: 'stopped answering'}] : node.events ?? []) {
+    for (const event of [...node.events ?? [], ...changes(node).map(change => ({time_ms, ...change}))]) {
       events.set([node.name, event.time_ms, event.kind, event.detail].join(), {...event, node: node.name});
     }
   }
-  answering = new Set(nodes.filter(answered).map(node => node.name));
+  lastSeen = new Map(nodes.map(node => [node.name, node]));
   events = new Map([...events].sort(([, one], [, other]) => other.time_ms - one.time_ms).slice(0, EVENTS_KEPT));
-  byId('timeline').replaceChildren(...lines().map(lineRow));
+  setRows('timeline', lines().map(lineRow));
+}
+
+/** What a node cannot report itself: that it has gone, and that it is back. */
+function changes(node) {
+  const before = lastSeen.get(node.name);
+  if (!answered(node) || node.unvouched || (before && answered(before) && before.incarnation !== node.incarnation)) {
+    fallen.add(node.name);
+  }
+  if (before && answered(before) && !answered(node)) {
+    return [{kind: 'silent', detail: 'stopped answering'}];
+  }
+  return node.ready && fallen.delete(node.name) ? [{kind: 'back', detail: 'is ready again'}] : [];
 }
 
 /** Every replica reports a switch: that is one line. */

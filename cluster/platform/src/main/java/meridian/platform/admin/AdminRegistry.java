@@ -171,15 +171,26 @@ public final class AdminRegistry implements Admin {
         return filesByPath.get(path);
     }
 
-    /** Records who asked for an action. Asking for a hash or for a turn changes nothing of the venue, and would crowd out the timeline. */
+    /** Records who asked for an action. */
     void audit(String operator, String path, Map<String, String> parameters) {
-        if (path.equals(ACTIONS + "hash") || path.equals(ACTIONS + "session-turn")) {
+        if (isRoutine(path)) {
             return;
         }
         event("action", 0, operator + " asked for " + path + " " + parameters);
         if (path.startsWith(ACTIONS)) {
             actionRecorder.accept(operator, path.substring(ACTIONS.length()) + " " + parameters);
         }
+    }
+
+    void auditFailure(String path, String reason) {
+        if (!isRoutine(path)) {
+            event("action_error", 0, path + ": " + reason);
+        }
+    }
+
+    /** Asking for a hash or for a turn changes nothing of the venue, and would crowd out the timeline. */
+    private static boolean isRoutine(String path) {
+        return path.equals(ACTIONS + "hash") || path.equals(ACTIONS + "session-turn");
     }
 
     Collection<Metric> metrics() {

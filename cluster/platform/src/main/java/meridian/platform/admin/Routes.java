@@ -43,7 +43,7 @@ final class Routes {
                 if (lane == Lane.OPERATORS) { // Otherwise anybody could fill the disk.
                     LOG.warn("{} {} failed: {}", request.path(), request.parameters(), e.toString());
                 }
-                return Reply.error(409, e.getMessage() == null ? e.toString() : e.getMessage());
+                return Reply.error(409, reasonOf(e));
             }
         }
     }
@@ -145,9 +145,18 @@ final class Routes {
                             + " header and, with TLS, an operator's certificate");
         }
         return new Work(Lane.OPERATORS, () -> {
-            registry.audit(operator.get(), path, request.parameters());
-            return Reply.json(200, action.perform(request.parametersWithPassword()));
+            try {
+                registry.audit(operator.get(), path, request.parameters());
+                return Reply.json(200, action.perform(request.parametersWithPassword()));
+            } catch (Exception e) {
+                registry.auditFailure(path, reasonOf(e));
+                throw e;
+            }
         });
+    }
+
+    private static String reasonOf(Exception failure) {
+        return failure.getMessage() == null ? failure.toString() : failure.getMessage();
     }
 
     private boolean mayRead(Request request) {

@@ -53,6 +53,10 @@ final class DeskStatus {
                         sum(desks, desk -> desk.closings.get(code.ordinal())));
             }
         }
+        admin.gauge(
+                "takes_orders",
+                "1 while its port for orders is ready, whatever its other ports are",
+                () -> desks.stream().allMatch(desk -> desk.notReady == null) ? 1 : 0);
         admin.readiness(
                 "clients",
                 () -> desks.stream()

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,6 +20,7 @@ import meridian.core.view.InstrumentView;
 import meridian.core.view.LevelView;
 import meridian.core.view.Listing;
 import meridian.platform.Admin;
+import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.Side;
 import meridian.replica.ReplicaContext;
 import org.agrona.DirectBuffer;
@@ -114,13 +116,20 @@ public final class Display {
         List<LevelView> bids = core.levels(instrumentId, Side.Buy, LEVELS);
         List<LevelView> asks = core.levels(instrumentId, Side.Sell, LEVELS);
         Listing listing = instrument.listing();
-        return tape -> Map.of(
-                "sequence", sequence,
-                "status", instrument.status(),
-                "rules", instrument.rules(),
-                "bids", levels(listing, bids),
-                "asks", levels(listing, asks),
-                "trades", trades(listing, tape));
+        return tape -> {
+            Map<String, Object> book = new HashMap<>(Map.of(
+                    "sequence", sequence,
+                    "status", instrument.status(),
+                    "rules", instrument.rules(),
+                    "bids", levels(listing, bids),
+                    "asks", levels(listing, asks),
+                    "trades", trades(listing, tape)));
+            if (listing.kind() == InstrumentKind.Perpetual) {
+                book.put("mark", decimal(instrument.markPrice(), listing.priceDecimals()));
+                book.put("open_interest", decimal(instrument.openInterest(), listing.quantityDecimals()));
+            }
+            return book;
+        };
     }
 
     private static List<?> levels(Listing listing, List<LevelView> levels) {

@@ -260,7 +260,7 @@ public final class UpCommand extends ClusterCommand {
 
     private void describe(LocalCluster cluster) {
         out().println("Meridian is up.");
-        out().printf("  %-11s %s%n", "console", Console.address(cluster.config()));
+        out().printf("  %-11s %s%n", "console", String.join(" ", Console.addresses(cluster.config())));
         for (NodeRole role : List.of(NodeRole.ORDERS, NodeRole.FEEDS, NodeRole.QUERIES, NodeRole.CLEARING)) {
             String addresses = cluster.cluster().addresses(role).stream()
                     .map(address -> address.getHostString() + ":" + address.getPort())
