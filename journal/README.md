@@ -423,6 +423,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 ## Release 0.6.0
 
 - [851](851-removing-the-unsafe-ways.md) Unsafe ways are removed, and doubt is not called a loss
+- [940](940-key-identifiers-without-a-new-authority.md) Key identifiers without a new authority
+- [941](941-starting-a-key-update.md) Starting a KeyUpdate
+- [942](942-what-the-banner-knows.md) What the console's banner knows
 
 ## Bugs
 
@@ -987,3 +990,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
 - [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
 - [X7](bugs/X7-a-forced-undo-reuses-numbers.md) A forced undo of a migration gives up records and reuses their numbers
+- [PC8](bugs/PC8-strict-clients-refused-the-certificates.md) Strict TLS clients refused the venue's certificates
+- [PC13](bugs/PC13-a-pasted-certificate-was-refused.md) A pasted certificate was refused, and other ordinary input was misread
+- [CN1 to CN9](bugs/CN1-the-console-misjudged-the-venue.md) The console misjudged the venue, and showed what it did not know
