@@ -1,12 +1,15 @@
 // After a restore, nothing that ccxt or a program repeats by itself uses up the notice of the loss.
 import assert from 'node:assert/strict';
-import { newTrader, place, play } from './scenes.js';
-import { meridian, patiently } from './venue.js';
+import { admittedSocket, newTrader, place, play } from './scenes.js';
+import { meridian, patiently, ready, url } from './venue.js';
 
 const SPOT = 'BTC/USD';
 const LOSS = /10016.*history was lost/;
 const [pager, resender] = [await newTrader(501), await newTrader(502)];
+const shared = await newTrader(503);
 await meridian('backup --to PLACE');
+const sockets = [await admittedSocket(shared), await admittedSocket(shared)];
+setInterval(() => sockets.forEach((ask) => ask('ping')), 10_000);
 for (const trader of [pager, resender]) await place(trader, SPOT, 'buy', 0.001, 60_100);
 await meridian('kill every disk');
 await meridian('restore --from PLACE');
@@ -27,4 +30,17 @@ async function aResendIsToldToo() {
   await send();
 }
 
-await play(pagingLeavesTheNoticeForTheFirstOrder, aResendIsToldToo);
+async function eachProgramThatSharesAKeyIsTold() {
+  const named = Object.assign(await ready({ key: shared.apiKey, secret: shared.secret }, url), { headers: { 'X-Program': 'hedger' } });
+  for (const program of [shared, named]) {
+    await assert.rejects(place(program, SPOT, 'buy', 0.001, 59_000), LOSS);
+    await place(program, SPOT, 'buy', 0.001, 59_000);
+  }
+  for (const ask of sockets) {
+    const order = { category: 'spot', symbol: 'BTC-USD', side: 'Buy', orderType: 'Limit', qty: 0.001, price: 59_000 };
+    assert.equal((await ask('order.create', order)).retCode, 10016);
+  }
+}
+
+
+await play(pagingLeavesTheNoticeForTheFirstOrder, aResendIsToldToo, eachProgramThatSharesAKeyIsTold);

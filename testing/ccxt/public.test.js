@@ -52,8 +52,9 @@ async function trading(symbol, book) {
   }
   const [[hour]] = await exchange.fetchOHLCV(symbol, '1h');
   assert.equal(hour, Math.floor(exchange.trades[symbol][0].timestamp / 3_600_000) * 3_600_000);
-  assert.deepEqual(await exchange.fetchOHLCV(symbol, '1h', hour - 7_200_000, 2), []);
-  assert.equal((await exchange.fetchOHLCV(symbol, '1h', hour - 7_200_000, 3)).length, 1);
+  // A limit counts candles, and not periods.
+  assert.deepEqual((await exchange.fetchOHLCV(symbol, '1h', hour - 86_400_000, 1)).map(([time]) => time), [hour]);
+  assert.deepEqual(await exchange.fetchOHLCV(symbol, '1h', hour - 7_200_000, 3, { until: hour - 1 }), []);
 }
 
 async function funding() {

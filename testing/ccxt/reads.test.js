@@ -96,7 +96,7 @@ async function anOrderHasOneValue() {
 async function anEndedStopIsTheSameByEitherName() {
   const trader = await newTrader(205);
   const orderId = await place(trader, SPOT, 'buy', 0.01, 62_000, { triggerPrice: 62_000, clientOrderId: 'stop' });
-  await patiently(() => trader.cancelAllOrders(SPOT));
+  await patiently(() => trader.cancelAllOrders(SPOT, { trigger: true }));
   const byId = await rows(trader, 'OrderRealtime', { orderId });
   assert.equal(Number(byId[0].triggerPrice), 62_000);
   await eventually(async () => assert.deepEqual(await rows(trader, 'OrderRealtime', { orderLinkId: 'stop' }), byId));

@@ -98,6 +98,11 @@ async function noParameterOfAReadIsIgnored() {
 async function nothingTradesAfterCancelAll() {
   const [maker, seller] = [await newTrader(103), await newTrader(104)];
   const symbol = await newSpot('MANY', 104, maker, seller);
+  assert.equal((await fillAndCancelAll(maker, seller, symbol, { orderFilter: 'All' })).listIsComplete, false);
+  await fillAndCancelAll(maker, seller, symbol, {});
+}
+
+async function fillAndCancelAll(maker, seller, symbol, filter) {
   const [bids, sales] = [await admittedSocket(maker), await admittedSocket(seller)];
   const order = { category: 'spot', symbol: 'MANY-USD', orderType: 'Limit', qty: 1, price: 10 };
   for (let resting = 0; resting < 31_000; await sales('ping')) {
@@ -105,10 +110,10 @@ async function nothingTradesAfterCancelAll() {
     assert.deepEqual(answers.filter(({ retCode }) => ![0, 10006, 170007].includes(retCode)), []);
     resting += answers.filter(({ retCode }) => retCode === 0).length;
   }
-  const { result } = await patiently(() => maker.privatePostV5OrderCancelAll({ category: 'spot', symbol: 'MANY-USD' }));
+  const { result } = await patiently(() => maker.privatePostV5OrderCancelAll({ category: 'spot', symbol: 'MANY-USD', ...filter }));
   await eventually(async () => assert.equal((await sales('order.create', { ...order, side: 'Sell', timeInForce: 'IOC' })).retCode, 0));
   assert.deepEqual(ids(await patiently(() => seller.fetchMyTrades(symbol))), []);
-  assert.equal(result.listIsComplete, false);
+  return result;
 }
 
 async function cancelAllReachesAHaltedBook() {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
 import meridian.backup.BackupException;
 import meridian.client.RejectedException;
 import meridian.client.SessionException;
@@ -63,6 +64,8 @@ public final class Main {
     boolean version;
 
     public static void main(String[] arguments) {
+        // Names of files, IDs and figures that programs read must not depend on the machine's language.
+        Locale.setDefault(Locale.ROOT);
         if (arguments.length > 0 && arguments[0].equals("node")) {
             Preloading.start();
         }

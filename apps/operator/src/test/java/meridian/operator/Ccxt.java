@@ -88,6 +88,10 @@ final class Ccxt {
                 Stream.concat(Stream.of("web", "--session=10", "--port=0"), Stream.of(options)));
     }
 
+    static List<String> command(Path cluster, String... words) {
+        return command(System.getProperty("java.class.path"), cluster, Stream.of(words));
+    }
+
     private static List<String> command(String classPath, Path cluster, Stream<String> words) {
         List<String> command = new ArrayList<>(List.of(
                 ProcessHandle.current().info().command().orElseThrow(),

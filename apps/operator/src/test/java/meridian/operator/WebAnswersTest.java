@@ -3,7 +3,10 @@ package meridian.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -25,7 +28,7 @@ class WebAnswersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"requests", "reads", "guards", "outages", "loss"})
+    @ValueSource(strings = {"requests", "reads", "bybit", "guards", "outages", "loss"})
     void everyScenePasses(String script) throws Exception {
         ccxt.run(script + ".test.js");
     }
@@ -54,6 +57,15 @@ class WebAnswersTest {
         assertThat(Shell.on(venue, "protect --notional 0").output()).contains("--notional must be positive");
         assertThat(Shell.on(venue, "move-funds -5 USD --from 11 --to 12").output())
                 .contains("must be positive");
+    }
+
+    @Test
+    void aMachinesLanguageChangesNothingThatACommandPrints() throws Exception {
+        List<String> command = new ArrayList<>(Ccxt.command(venue, "api-key", "create", "11"));
+        command.addAll(1, List.of("-Duser.language=ar", "-Duser.country=EG"));
+        Process arabic = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+        assertThat(arabic.getInputStream()).asString(StandardCharsets.UTF_8).contains("for account 11 ");
     }
 
     @AfterAll

@@ -277,6 +277,13 @@ class LedgerTest {
 
         assertThat(everyRow(rewound)).isEqualTo(everyRow(database("short")));
         assertThat(select(rewound, "select count(*) from abandoned_fills")).isEqualTo(laterFills);
+        long trueNanos = Long.parseLong(
+                select(database("short"), "select time_nanos from progress").get(0));
+        long lastFillNanos = Long.parseLong(
+                select(rewound, "select max(time_nanos) from fills").get(0));
+        assertThat(Long.parseLong(
+                        select(rewound, "select time_nanos from progress").get(0)))
+                .isBetween(lastFillNanos, trueNanos);
     }
 
     @Test

@@ -164,7 +164,7 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
                         sessionId,
                         password(),
                         (instrument, message, offset, length) -> book.apply(message, offset, length))) {
-            client.subscribe(instrumentId, BookView.Levels, 0);
+            client.byRecord().subscribe(instrumentId, BookView.Levels, 0);
             long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
             while (!book.complete()
                     || (book.status() == InstrumentStatus.Auction

@@ -54,6 +54,12 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
         moveOn(notice.text());
     }
 
+    /** {@link #upToDateAsOfNanos} may have moved on. */
+    protected void onProof() {}
+
+    /** See {@link Notice.Code#WHOLE}. */
+    protected void onWhole() {}
+
     /** The time to send whatever the last replica had not finished with. */
     protected abstract void resume();
 
@@ -120,6 +126,9 @@ public abstract class SoupReplicaConnection extends ReplicaConnection {
             onSupply(notice);
         } else if (notice.code() == Notice.Code.AS_OF) {
             onUpToDateAsOf(notice.number());
+            onProof();
+        } else if (notice.code() == Notice.Code.WHOLE) {
+            onWhole();
         } else if (notice.code().closes()) {
             onClosing(notice);
         }

@@ -3,7 +3,9 @@ package meridian.client.marketdata;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import meridian.client.connection.SoupReplicaConnection;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
@@ -38,15 +40,19 @@ public final class MarketDataClient extends SoupReplicaConnection {
     private static final int NUMBER_OFFSET = Envelope.HEADER_BYTES + SnapshotEndDecoder.numberEncodingOffset();
 
     private static final class Subscription {
+        final int instrumentId;
         final BookView view;
+        final FeedRecord held = new FeedRecord();
         long next;
+        long nextToPassOn;
         /** In which that number was last accepted. */
         long timeline;
 
-        Subscription(BookView view, long next, long timeline) {
+        Subscription(int instrumentId, BookView view, long next, long timeline) {
+            this.instrumentId = instrumentId;
             this.timeline = timeline;
             this.view = view;
-            this.next = next;
+            this.next = nextToPassOn = next;
         }
     }
 
@@ -55,6 +61,11 @@ public final class MarketDataClient extends SoupReplicaConnection {
 
     /** Until an Unsubscribe is answered, what comes for its instrument belongs to the old subscription. */
     private final Int2IntCounterMap unsubscribing = new Int2IntCounterMap(0);
+
+    /** Those that have had a message on this connection since it last said that all are whole. */
+    private final Set<Subscription> inRecord = new LinkedHashSet<>();
+
+    private boolean goesByRecord;
 
     public MarketDataClient(
             ClientNetwork network,
@@ -67,6 +78,15 @@ public final class MarketDataClient extends SoupReplicaConnection {
         this.listener = listener;
     }
 
+    /**
+     * Before it connects. It then keeps a record's messages until they have all come, so that between two polls of the network a book is as it
+     * really stood. That adds no delay, except up to half a second on a quiet book at a front end of release 0.5.0.
+     */
+    public MarketDataClient byRecord() {
+        goesByRecord = true;
+        return this;
+    }
+
     /** @param fromNumber the first message wanted, or {@link #FROM_SNAPSHOT}; in the conflated view, the lowest number wanted */
     public void subscribe(int instrumentId, BookView view, long fromNumber) {
         subscribe(instrumentId, view, fromNumber, "");
@@ -77,8 +97,8 @@ public final class MarketDataClient extends SoupReplicaConnection {
         if (instrumentId != (short) instrumentId || subscriptions.containsKey(instrumentId)) {
             throw new IllegalArgumentException("instrument " + instrumentId + " is out of range or subscribed to");
         }
-        Subscription subscription =
-                new Subscription(view, fromNumber, TimelineName.parse(TimelineName.requireValid(timeline)));
+        Subscription subscription = new Subscription(
+                instrumentId, view, fromNumber, TimelineName.parse(TimelineName.requireValid(timeline)));
         subscriptions.put(instrumentId, subscription);
         if (connected()) {
             sendSubscribe(instrumentId, subscription);
@@ -95,7 +115,7 @@ public final class MarketDataClient extends SoupReplicaConnection {
     /** The number that the instrument's next message will have, or 0 without a subscription or a whole snapshot. */
     public long nextNumber(int instrumentId) {
         Subscription subscription = subscriptions.get(instrumentId);
-        return subscription == null ? 0 : subscription.next;
+        return subscription == null ? 0 : subscription.nextToPassOn;
     }
 
     /** The timeline that {@link #nextNumber} counts in, or an empty text if that is unknown. */
@@ -115,7 +135,66 @@ public final class MarketDataClient extends SoupReplicaConnection {
     @Override
     protected void resume() {
         unsubscribing.clear();
+        inRecord.clear();
+        if (goesByRecord) {
+            DirectBuffer packet = new Notice(Notice.Code.WHOLE, 0, "").encode();
+            sendFrame(packet, 0, packet.capacity());
+        }
         subscriptions.forEachInt(this::sendSubscribe);
+    }
+
+    @Override
+    protected void onWhole() {
+        List<Subscription> whole = List.copyOf(inRecord);
+        inRecord.clear();
+        whole.forEach(this::release);
+    }
+
+    /** It also ends a record whose last message came on an earlier connection, or while other feeds were still catching up. */
+    @Override
+    protected void onProof() {
+        if (goesByRecord) {
+            for (Subscription subscription : List.copyOf(subscriptions.values())) {
+                if (upToDateAsOfNanos() - subscription.held.receivedNanos() > 0) {
+                    release(subscription);
+                }
+            }
+        }
+    }
+
+    private void take(Subscription subscription, int templateId, DirectBuffer message, int offset, int length) {
+        if (!goesByRecord || isWholeByItself(templateId)) {
+            subscription.nextToPassOn = subscription.next;
+            listener.onMessage(subscription.instrumentId, message, offset, length);
+            return;
+        }
+        try {
+            if (subscription.held.sequence() != Envelope.sequence(message, offset)) {
+                release(subscription);
+            }
+        } finally {
+            subscription.held.add(message, offset, length, clock.nanoTime());
+            inRecord.add(subscription);
+        }
+    }
+
+    /** A book is not complete during a snapshot. */
+    private static boolean isWholeByItself(int templateId) {
+        return templateId == SnapshotStartDecoder.TEMPLATE_ID
+                || templateId == SnapshotEntryDecoder.TEMPLATE_ID
+                || templateId == SnapshotEndDecoder.TEMPLATE_ID
+                || templateId == ConflatedLevelsDecoder.TEMPLATE_ID;
+    }
+
+    private void release(Subscription subscription) {
+        try {
+            if (subscription.held.count() > 0 && subscription.equals(subscriptions.get(subscription.instrumentId))) {
+                subscription.nextToPassOn += subscription.held.count();
+                listener.onRecord(subscription.instrumentId, subscription.held);
+            }
+        } finally {
+            subscription.held.clear();
+        }
     }
 
     @Override
@@ -136,7 +215,7 @@ public final class MarketDataClient extends SoupReplicaConnection {
             subscription.timeline = connectedTimeline();
         } else {
             if (advance(subscription, templateId, message, offset)) {
-                listener.onMessage(instrumentId, message, offset, length);
+                take(subscription, templateId, message, offset, length);
             } else {
                 moveOn("instrument " + instrumentId + " did not continue with number " + subscription.next);
             }

@@ -14,6 +14,11 @@ public interface MarketDataListener extends ConnectionListener {
      */
     void onMessage(int instrumentId, DirectBuffer message, int offset, int length);
 
+    /** For a client that goes {@linkplain MarketDataClient#byRecord by record}, in place of {@link #onMessage} for all but snapshots and conflated levels. */
+    default void onRecord(int instrumentId, FeedRecord record) {
+        record.forEach((message, offset, length) -> onMessage(instrumentId, message, offset, length));
+    }
+
     /** The subscription has ended. After {@code NoLongerRetained} or {@code HistoryLost}, subscribe again from a snapshot. */
     default void onRefused(int instrumentId, RefusalReason reason, long oldestNumber) {}
 

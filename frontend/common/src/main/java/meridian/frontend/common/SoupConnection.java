@@ -43,6 +43,7 @@ public abstract class SoupConnection extends ClientConnection {
     private static final DirectBuffer UNAVAILABLE = new Notice(Notice.Code.UNAVAILABLE, 0, "not up to date").encode();
     private static final DirectBuffer BACKLOG =
             new Notice(Notice.Code.UNAVAILABLE, NO_SCOUTING_MILLIS, "your feeds are still catching up").encode();
+    private static final DirectBuffer WHOLE = new Notice(Notice.Code.WHOLE, 0, "").encode();
     private static final DirectBuffer REJECTED = Soup.packet(Soup.LOGIN_REJECTED, Soup.NOT_AUTHORIZED);
     private static final DirectBuffer NOT_AVAILABLE = Soup.packet(Soup.LOGIN_REJECTED, Soup.SESSION_NOT_AVAILABLE);
 
@@ -62,6 +63,7 @@ public abstract class SoupConnection extends ClientConnection {
     private ReaderLag lag;
 
     private boolean isLate;
+    private boolean wantsEndsOfRecords;
 
     protected SoupConnection(FrontEnd frontEnd, Link link) {
         super(frontEnd, link);
@@ -102,6 +104,13 @@ public abstract class SoupConnection extends ClientConnection {
 
     protected final void tell(Notice notice) {
         sendPacket(notice.encode());
+    }
+
+    /** All that the client has been sent ends with a record. It is told so only if it has asked. */
+    protected final void onEndOfRecords() {
+        if (wantsEndsOfRecords) {
+            sendPacket(WHOLE);
+        }
     }
 
     public final void send(Packets packets) {
@@ -170,6 +179,7 @@ public abstract class SoupConnection extends ClientConnection {
         if (notice.code() == Notice.Code.AS_OF) {
             lag.onReadersClock(notice.number(), clock.nanoTime());
         }
+        wantsEndsOfRecords |= notice.code() == Notice.Code.WHOLE;
     }
 
     private void reviewLag(long nowNanos) {

@@ -40,6 +40,7 @@ final class Subscriber extends SoupConnection {
     private FullSubscription newest;
     private boolean awaitsListing;
     private boolean followsConflated;
+    private boolean hasSentSinceCaughtUp;
 
     Subscriber(Feeds feeds, Link link) {
         super(feeds, link);
@@ -72,8 +73,12 @@ final class Subscriber extends SoupConnection {
                 work += withNews.remove().takeTurn(nowNanos) ? 1 : 0;
             }
         }
+        hasSentSinceCaughtUp |= work > 0;
         if (!withNews.isEmpty()) {
             serveSoon();
+        } else if (hasSentSinceCaughtUp) {
+            hasSentSinceCaughtUp = false;
+            onEndOfRecords(); // Each feed was sent all that was here, and clients are served between records.
         }
         return work;
     }

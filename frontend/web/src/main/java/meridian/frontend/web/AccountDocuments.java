@@ -5,6 +5,7 @@ import static meridian.frontend.web.Documents.millis;
 import io.vertx.core.json.JsonObject;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -164,15 +165,21 @@ final class AccountDocuments {
         long markPrice =
                 book == null ? market.listing().markPrice() : book.view(1).markPrice();
         long size = Math.abs(position.size());
-        return JsonObject.of("category", market.category(), "symbol", market.symbol(), "positionIdx", 0)
-                .put("side", size == 0 ? "" : position.size() > 0 ? "Buy" : "Sell")
-                .put("size", market.quantity(size))
-                .put("avgPrice", average(market, market.unitsOfValue(position.cost()), position.size()))
+        String entryPrice = average(market, market.unitsOfValue(position.cost()), position.size());
+        return position(new PositionChanges.Held(position.size(), account.sequence(), account.timeNanos()), market)
+                .put("avgPrice", entryPrice)
+                .put("entryPrice", entryPrice)
                 .put("markPrice", market.price(markPrice))
                 .put("positionValue", market.value(markPrice, size))
-                .put("unrealisedPnl", market.money(position.unrealised()))
-                .put("updatedTime", time(account.timeNanos()))
-                .put("seq", account.sequence());
+                .put("unrealisedPnl", market.money(position.unrealised()));
+    }
+
+    static JsonObject position(PositionChanges.Held held, Market market) {
+        return JsonObject.of("category", market.category(), "symbol", market.symbol(), "positionIdx", 0)
+                .put("side", held.size() == 0 ? "" : held.size() > 0 ? "Buy" : "Sell")
+                .put("size", market.quantity(Math.abs(held.size())))
+                .put("updatedTime", time(held.timeNanos()))
+                .put("seq", held.sequence());
     }
 
     static JsonObject wallet(AccountStatement account, Markets markets) {
@@ -193,8 +200,14 @@ final class AccountDocuments {
     /** @param balance just after the entry */
     static JsonObject ledgerEntry(AccountHistory.Entry entry, long balance, Markets markets, Ids ids) {
         ReferenceData.Asset asset = markets.asset(entry.assetId());
-        String id = "%d-%d-%s-%d-%d"
-                .formatted(entry.sequence(), entry.executionId(), entry.kind(), entry.assetId(), balance);
+        String id = String.format(
+                Locale.ROOT,
+                "%d-%d-%s-%d-%d",
+                entry.sequence(),
+                entry.executionId(),
+                entry.kind(),
+                entry.assetId(),
+                balance);
         JsonObject document = JsonObject.of(
                         "id", ids.madeBy(entry.sequence(), id), "currency", asset.symbol(), "kind", entry.kind())
                 .put(

@@ -28,42 +28,56 @@ record AccountEndpoints(
 
     private static final int CCXTS_LIMIT_OF_POSITIONS = 200;
 
+    record Reader(Key key, Program program) {}
+
     @FunctionalInterface
     interface Endpoint {
-        CompletableFuture<JsonObject> answer(Key key, Query query);
+        CompletableFuture<JsonObject> answer(Reader reader, Query query);
     }
 
     Optional<Endpoint> at(String path) {
         Endpoint endpoint = switch (path) {
             // These three tell of no loss. ccxt asks them by itself, and keeps a failure to load its markets.
-            case "/v5/user/query-api" -> (key, query) -> queries.ask(key, venue -> rights(key, venue));
-            case "/v5/account/info" -> (key, query) -> queries.ask(key, venue -> kindOf(key.shownAccount(venue)));
-            case "/v5/asset/coin/query-info" -> (key, query) -> queries.ask(key, this::coins);
+            case "/v5/user/query-api" ->
+                (reader, query) -> queries.ask(reader.key(), venue -> rights(reader.key(), venue));
+            case "/v5/account/info" ->
+                (reader, query) ->
+                        queries.ask(reader.key(), venue -> kindOf(reader.key().shownAccount(venue)));
+            case "/v5/asset/coin/query-info" -> (reader, query) -> queries.ask(reader.key(), this::coins);
             case "/v5/account/wallet-balance" ->
-                (key, query) -> read(key, false, (venue, ids) -> wallet(query, key.shownAccount(venue)));
+                (reader, query) -> read(
+                        reader,
+                        false,
+                        (venue, ids) -> wallet(query, reader.key().shownAccount(venue)));
             case "/v5/position/list" ->
-                (key, query) -> read(key, false, (venue, ids) -> positions(query, key.shownAccount(venue)));
+                (reader, query) -> read(
+                        reader,
+                        false,
+                        (venue, ids) -> positions(query, reader.key().shownAccount(venue)));
             case "/v5/order/realtime" -> this::orders;
-            case "/v5/order/history" -> (key, query) -> past(key, false, past -> past.endedOrders(query));
-            case "/v5/execution/list" -> (key, query) -> past(key, true, past -> past.fills(query));
-            case "/v5/account/transaction-log" -> (key, query) -> past(key, false, past -> past.ledger(query));
+            case "/v5/order/history" -> (reader, query) -> past(reader, false, past -> past.endedOrders(query));
+            case "/v5/execution/list" -> (reader, query) -> past(reader, true, past -> past.fills(query));
+            case "/v5/account/transaction-log" -> (reader, query) -> past(reader, false, past -> past.ledger(query));
             default -> null;
         };
         return Optional.ofNullable(endpoint);
     }
 
-    private <T> CompletableFuture<T> read(Key key, boolean isOfFills, BiFunction<QueryClient, Ids, T> question) {
+    private <T> CompletableFuture<T> read(Reader reader, boolean isOfFills, BiFunction<QueryClient, Ids, T> question) {
+        Key key = reader.key();
         return queries.ask(key, venue -> {
             Ids ids = queries.ids(key, venue);
-            key.loss().onRead(isOfFills);
+            key.loss().to(reader.program()).onRead(isOfFills);
             return question.apply(venue, ids);
         });
     }
 
-    private CompletableFuture<JsonObject> past(Key key, boolean isOfFills, Function<AccountPast, JsonObject> question) {
+    private CompletableFuture<JsonObject> past(
+            Reader reader, boolean isOfFills, Function<AccountPast, JsonObject> question) {
+        Key key = reader.key();
         long receivedNanos = System.nanoTime();
         return read(
-                        key,
+                        reader,
                         isOfFills,
                         (venue, ids) -> new AccountPast(
                                 markets,
@@ -85,10 +99,14 @@ record AccountEndpoints(
                 : queries.ask(key, venue -> venue.atLeast(sequence).account(0)).thenApply(admitted -> answer);
     }
 
-    private CompletableFuture<JsonObject> orders(Key key, Query query) {
-        return read(key, false, (venue, ids) -> OrderList.ask(key, query, venue, markets.idsFor(query), ids))
+    private CompletableFuture<JsonObject> orders(Reader reader, Query query) {
+        query.allow("openOnly", "0");
+        return read(
+                        reader,
+                        false,
+                        (venue, ids) -> OrderList.ask(reader.key(), query, venue, markets.idsFor(query), ids))
                 .thenCompose(found -> found.map(list -> list.page(markets, history, accepted))
-                        .orElseGet(() -> past(key, false, past -> past.endedOrders(query))));
+                        .orElseGet(() -> past(reader, false, past -> past.endedOrders(query))));
     }
 
     private static JsonObject rights(Key key, QueryClient venue) {

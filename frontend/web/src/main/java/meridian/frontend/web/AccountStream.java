@@ -10,6 +10,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import meridian.client.AccountFollower;
 import meridian.client.Response;
 import meridian.client.query.AccountStatement;
@@ -25,6 +27,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     static final String POSITIONS = "position";
     static final String WALLET = "wallet";
 
+    private static final List<String> CATEGORIES = List.of("spot", "linear");
     private static final int ENTRIES_PER_MESSAGE = 100;
 
     record Sources(
@@ -61,6 +64,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     private OpenOrders orders;
 
     private PositionChanges positions;
+    private Set<Listener> listenersToPositions = Set.of();
     private AccountStatement listed;
     private Ids ids;
     private boolean isAsking;
@@ -165,14 +169,25 @@ final class AccountStream implements AccountFollower.Listener, Duty {
             List<PositionChanges.Change> changes = positions.take();
             walletHasChanged = false;
             ask(key::shownAccount, account -> {
+                reviewListenersToPositions();
                 send(
                         POSITIONS,
                         changes.stream()
-                                .flatMap(change -> change.documents(account, sources.books()))
+                                .flatMap(change -> positions.documents(change, account, sources.books()))
                                 .toList());
                 send(WALLET, isWanted(WALLET) ? List.of(AccountDocuments.wallet(account, markets)) : List.of());
             });
         }
+    }
+
+    private void reviewListenersToPositions() {
+        Set<Listener> now = listeners.stream()
+                .filter(listener -> wants(listener, POSITIONS))
+                .collect(Collectors.toSet());
+        if (!listenersToPositions.containsAll(now)) {
+            positions.onNewListener();
+        }
+        listenersToPositions = now;
     }
 
     private void publishOrdersAndFills() {
@@ -222,10 +237,28 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     }
 
     private boolean isWanted(String topic) {
-        return listeners.stream().anyMatch(listener -> listener.wants(topic));
+        return listeners.stream().anyMatch(listener -> wants(listener, topic));
+    }
+
+    private static boolean wants(Listener listener, String topic) {
+        return listener.wants(topic)
+                || CATEGORIES.stream().anyMatch(category -> listener.wants(topic + "." + category));
     }
 
     private void send(String topic, List<JsonObject> entries) {
+        sendAs(topic, () -> entries);
+        for (String category : CATEGORIES) {
+            sendAs(
+                    topic + "." + category,
+                    () -> entries.stream()
+                            .filter(entry -> category.equals(entry.getString("category")))
+                            .toList());
+        }
+    }
+
+    private void sendAs(String topic, Supplier<List<JsonObject>> chosen) {
+        List<JsonObject> entries =
+                listeners.stream().anyMatch(listener -> listener.wants(topic)) ? chosen.get() : List.of();
         for (int from = 0; from < entries.size(); from += ENTRIES_PER_MESSAGE) {
             List<JsonObject> data = entries.subList(from, Math.min(entries.size(), from + ENTRIES_PER_MESSAGE));
             String message = JsonObject.of("topic", topic, "creationTime", System.currentTimeMillis(), "data", data)

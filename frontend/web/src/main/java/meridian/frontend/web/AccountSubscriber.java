@@ -10,14 +10,15 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /** A WebSocket for the private streams. */
 final class AccountSubscriber extends Conversation implements AccountStream.Listener {
     /** One record can cancel 10,000 orders. */
     private static final int MOST_UNSENT_BYTES = 8 << 20;
 
-    private static final List<String> TOPICS =
-            List.of(AccountStream.ORDERS, AccountStream.FILLS, AccountStream.POSITIONS, AccountStream.WALLET);
+    private static final Pattern TOPIC =
+            Pattern.compile("(order|execution)(\\.spot|\\.linear)?|position(\\.linear)?|wallet");
 
     private final PrivateApi api;
     private final Context context = Vertx.currentContext();
@@ -69,7 +70,7 @@ final class AccountSubscriber extends Conversation implements AccountStream.List
     @Override
     public void onFollowing() {
         try {
-            key.loss().onStream();
+            key.loss().to(program()).onStream();
         } catch (Refusal lost) {
             onEnded(lost);
             return;
@@ -116,8 +117,12 @@ final class AccountSubscriber extends Conversation implements AccountStream.List
         if (key == null) {
             throw Refusal.unknownKey("send auth first");
         }
-        if (!TOPICS.containsAll(topicsOf(request))) {
-            throw Refusal.badParameter("a topic is one of " + String.join(", ", TOPICS));
+        for (String topic : topicsOf(request)) {
+            if (!TOPIC.matcher(topic).matches()) {
+                throw Refusal.badParameter(
+                        topic
+                                + ": a topic is one of order, execution, position, wallet; the first three may end in a category, as in order.linear");
+            }
         }
         return topicsOf(request);
     }

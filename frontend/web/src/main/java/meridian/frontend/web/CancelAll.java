@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import io.vertx.core.json.JsonObject;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -18,13 +19,12 @@ import meridian.client.RejectionText;
 import meridian.client.Response;
 import meridian.client.query.OwnOrder;
 import meridian.protocol.Quotes;
-import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * One {@code cancel-all}. Orders are cancelled one by one, so that the answer names none that was filled instead, and a mass cancel of each book
- * takes any others. It succeeds only once an outcome or a query has shown that none of them is left, and until then it goes on in rounds.
+ * One {@code cancel-all}. Orders are cancelled one by one, so that the answer names none that was filled instead, and without a filter a mass cancel
+ * of each book takes any others. It succeeds only once an outcome or a query has shown that none of them is left, and until then it goes on in rounds.
  */
 final class CancelAll {
     /** Cancelling everything must work while queries do not. */
@@ -32,6 +32,9 @@ final class CancelAll {
 
     private static final long CHECKING_MILLIS = 1_000;
     private static final int MOST_LISTED = 500;
+
+    /** Well within what a session may wait for, so that the key's other requests find room. */
+    private static final int MOST_AT_ONCE = 2_048;
 
     /** The venue goes on with a mass cancel ten times a second. */
     private static final Executor NEXT_ROUND = CompletableFuture.delayedExecutor(100, MILLISECONDS);
@@ -79,7 +82,7 @@ final class CancelAll {
         this.instruction = instruction;
         ids = trading.markets().ids();
         bookIds = chosenBooks().collect(toSet());
-        filter = OrderFilter.of(instruction.fields());
+        filter = OrderFilter.ofCancelAll(instruction.fields());
         instruction.fields().refuseUnread();
     }
 
@@ -88,7 +91,7 @@ final class CancelAll {
         // A list that is made after the claim has every order that has been acknowledged.
         CompletableFuture<List<Target>> targets = filter.equals(OrderFilter.ALL)
                 ? claim().thenCombine(everything(), (claimed, all) -> all)
-                : claim().thenCompose(claimed -> listed(Long.MAX_VALUE));
+                : claim().thenCompose(claimed -> listed(bookIds, Long.MAX_VALUE));
         targets.thenCompose(this::round).thenCompose(known -> onNewBooks()).whenComplete((done, failure) -> {
             if (failure == null) {
                 answer.complete(result().put("success", "1"));
@@ -101,7 +104,7 @@ final class CancelAll {
 
     private Stream<Integer> chosenBooks() {
         return trading.markets().chosenBy(instruction.fields()).stream()
-                .filter(market -> market.listing().status() != InstrumentStatus.Delisted)
+                .filter(market -> !market.isDelisted())
                 .map(Market::id);
     }
 
@@ -113,11 +116,15 @@ final class CancelAll {
             return CompletableFuture.completedFuture(null);
         }
         return markets.catchUpWith(claimSequence)
-                ? round(chosenBooks()
-                        .filter(id -> !bookIds.contains(id))
-                        .map(Target::wholeBook)
-                        .toList())
+                ? on(chosenBooks().filter(id -> !bookIds.contains(id)).collect(toSet()))
                 : CompletableFuture.completedFuture(null).thenComposeAsync(later -> onNewBooks(), NEXT_ROUND);
+    }
+
+    /** A mass cancel knows no filter. */
+    private CompletableFuture<Void> on(Set<Integer> books) {
+        return filter.equals(OrderFilter.ALL) || books.isEmpty()
+                ? round(books.stream().map(Target::wholeBook).toList())
+                : listed(books, Long.MAX_VALUE).thenCompose(this::round);
     }
 
     /** Uses up the signature. The venue does that even for a key that may only cancel just now. */
@@ -127,7 +134,7 @@ final class CancelAll {
     }
 
     private CompletableFuture<List<Target>> everything() {
-        return listed(MOST_LISTED)
+        return listed(bookIds, MOST_LISTED)
                 .completeOnTimeout(List.of(), LISTING_MILLIS, MILLISECONDS)
                 .exceptionally(unanswered -> List.of())
                 .thenApply(orders -> Stream.concat(
@@ -135,10 +142,10 @@ final class CancelAll {
                         .toList());
     }
 
-    private CompletableFuture<List<Target>> listed(long most) {
+    private CompletableFuture<List<Target>> listed(Set<Integer> books, long most) {
         return trading.queries().ask(instruction.key(), venue -> {
             Ids own = trading.queries().ids(instruction.key(), venue);
-            return filter.openOrders(venue, bookIds).stream()
+            return filter.openOrders(venue, books).stream()
                     .limit(most)
                     .map(order -> new Target(
                             order.instrumentId(),
@@ -152,15 +159,28 @@ final class CancelAll {
         if (targets.isEmpty() || answer.isDone()) {
             return CompletableFuture.completedFuture(null);
         }
-        List<CompletableFuture<Attempt>> attempts =
-                targets.stream().map(this::attempt).toList();
-        return CompletableFuture.allOf(attempts.toArray(CompletableFuture<?>[]::new))
-                .thenCompose(all -> remaining(attempts.stream()
-                        .map(CompletableFuture::join)
-                        .filter(Attempt::mayLeaveOrders)
-                        .toList()))
+        return attemptAll(targets)
+                .thenCompose(attempts -> remaining(
+                        attempts.stream().filter(Attempt::mayLeaveOrders).toList()))
                 .thenCompose(left -> CompletableFuture.completedFuture(left)
                         .thenComposeAsync(this::round, left.isEmpty() ? Runnable::run : NEXT_ROUND));
+    }
+
+    private CompletableFuture<List<Attempt>> attemptAll(List<Target> targets) {
+        CompletableFuture<List<Attempt>> made = CompletableFuture.completedFuture(new ArrayList<>());
+        for (int from = 0; from < targets.size(); from += MOST_AT_ONCE) {
+            List<Target> some = targets.subList(from, Math.min(targets.size(), from + MOST_AT_ONCE));
+            made = made.thenCompose(earlier -> {
+                List<CompletableFuture<Attempt>> attempts =
+                        some.stream().map(this::attempt).toList();
+                return CompletableFuture.allOf(attempts.toArray(CompletableFuture<?>[]::new))
+                        .thenApply(all -> {
+                            attempts.forEach(attempt -> earlier.add(attempt.join()));
+                            return earlier;
+                        });
+            });
+        }
+        return made;
     }
 
     private CompletableFuture<Attempt> attempt(Target target) {

@@ -8,6 +8,8 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.timeout.IdleState;
+import io.netty.handler.timeout.IdleStateEvent;
 import io.vertx.core.http.ServerWebSocket;
 import io.vertx.core.internal.http.WebSocketInternal;
 import io.vertx.core.json.JsonArray;
@@ -29,6 +31,7 @@ abstract class Conversation {
     final Caller caller;
 
     private final ServerWebSocket socket;
+    private final Program program;
     private final ChannelHandlerContext channel;
     private final List<ByteBuf> held = new ArrayList<>();
     private boolean isClosing;
@@ -36,6 +39,7 @@ abstract class Conversation {
     Conversation(ServerWebSocket socket, Caller caller, int mostUnsentBytes) {
         this.socket = socket;
         this.caller = caller;
+        program = Program.of(socket.remoteAddress().hostAddress(), socket.headers());
         channel = ((WebSocketInternal) socket).channelHandlerContext();
         channel.channel()
                 .config()
@@ -52,8 +56,12 @@ abstract class Conversation {
         return caller;
     }
 
+    final Program program() {
+        return program;
+    }
+
     final String address() {
-        return socket.remoteAddress().hostAddress();
+        return program.address();
     }
 
     final void onText(String text) {
@@ -139,6 +147,16 @@ abstract class Conversation {
             frame.release();
             if (++droppedFrames > MOST_FRAMES_WHILE_CLOSING) {
                 guard.close();
+            }
+        }
+
+        /** A client that only listens may stay for as long as it is sent something. Vert.x would cut either kind off without a word. */
+        @Override
+        public void userEventTriggered(ChannelHandlerContext guard, Object event) {
+            if (!(event instanceof IdleStateEvent idle)) {
+                guard.fireUserEventTriggered(event);
+            } else if (idle.state() == IdleState.WRITER_IDLE) {
+                close("the connection has been silent for too long; send a ping every 20 s");
             }
         }
 

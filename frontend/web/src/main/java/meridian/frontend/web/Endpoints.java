@@ -42,7 +42,9 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
     private JsonObject instruments(Query query) {
         String status = query.text("status", "");
         List<JsonObject> instruments = chosen(query)
-                .filter(market -> status.isEmpty() || status.equals(Documents.status(market)))
+                .filter(market -> status.isEmpty()
+                        ? query.has("symbol") || !markets.hasSuccessor(market)
+                        : status.equals(Documents.status(market)))
                 .map(Documents::instrument)
                 .toList();
         return list(query, query.whole(instruments, MOST_ENTRIES).stream()).put("nextPageCursor", "");
@@ -79,31 +81,42 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
         return list(query, trades.descendingMap().values().stream().limit(limit));
     }
 
-    /** The newest periods of the range, or the oldest if it has only a start. */
+    /** The newest candles of the range, or the oldest if it has only a start. A period without a trade does not count. */
     private JsonObject candles(Query query) {
         Interval interval = Interval.named(query.text("interval"));
         int limit = query.limit(USUAL_ENTRIES, MOST_ENTRIES);
+        boolean oldest = query.has("start") && !query.has("end");
         long start = interval.start(query.millis("start", 0), 0);
-        long end = Math.min(
-                millis(markets.venueNanos()),
-                query.millis("end", query.has("start") ? interval.start(start, limit - 1) : Long.MAX_VALUE));
-        long fromNanos = MILLISECONDS.toNanos(Math.max(start, interval.start(end, 1 - limit)));
-        long beforeNanos = MILLISECONDS.toNanos(interval.start(end, 1));
-        NavigableMap<Long, DecimalCandle> periods = new TreeMap<>();
-        for (Market market : everListed(query)) {
-            history.ask(
-                            market,
-                            beforeNanos,
-                            query.receivedNanos,
-                            past -> past.candles(fromNanos, beforeNanos, minute -> interval.start(millis(minute), 0)))
-                    .forEach((period, candle) ->
-                            periods.merge(period, DecimalCandle.of(candle, market), DecimalCandle::joinedWith));
+        long before = interval.start(Math.min(millis(markets.venueNanos()), query.millis("end", Long.MAX_VALUE)), 1);
+        // A page of old candles that has no gap need not wait for a history that is behind.
+        long firstBefore = oldest ? Math.min(before, interval.start(start, limit)) : before;
+        NavigableMap<Long, DecimalCandle> periods =
+                candles(query, new CandlePage(interval, start, firstBefore, limit, oldest));
+        if (periods.size() < limit && firstBefore < before) {
+            periods = candles(query, new CandlePage(interval, start, before, limit, oldest));
         }
         return list(
                         query,
                         periods.descendingMap().entrySet().stream()
                                 .map(period -> period.getValue().row(period.getKey())))
                 .put("symbol", query.text("symbol").toUpperCase(Locale.ROOT));
+    }
+
+    private NavigableMap<Long, DecimalCandle> candles(Query query, CandlePage page) {
+        NavigableMap<Long, DecimalCandle> periods = new TreeMap<>();
+        for (Market market : everListed(query)) {
+            history.ask(market, MILLISECONDS.toNanos(page.before()), query.receivedNanos, page::read)
+                    .forEach((period, candle) ->
+                            periods.merge(period, DecimalCandle.of(candle, market), DecimalCandle::joinedWith));
+        }
+        return keep(periods, page.limit(), page.oldest());
+    }
+
+    private static <T> NavigableMap<Long, T> keep(NavigableMap<Long, T> entries, int limit, boolean oldest) {
+        while (entries.size() > limit) {
+            entries.remove(oldest ? entries.lastKey() : entries.firstKey());
+        }
+        return entries;
     }
 
     /** The newest of the range, or the oldest if it has a start. ccxt pages forward, and guesses where each page's range should end. */
@@ -125,10 +138,7 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
                                     .put("fundingRate", funding.rate().toPlainString())
                                     .put("fundingRateTimestamp", Long.toString(millis(funding.timeNanos())))));
         }
-        while (rates.size() > limit) {
-            rates.remove(oldest ? rates.lastKey() : rates.firstKey());
-        }
-        return list(query, rates.descendingMap().values().stream());
+        return list(query, keep(rates, limit, oldest).descendingMap().values().stream());
     }
 
     /** Every book that has had the request's symbol. */

@@ -4,12 +4,11 @@ import io.vertx.core.MultiMap;
 import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
 import java.util.HexFormat;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import meridian.client.keys.ApiKey;
 import meridian.client.keys.MasterKey;
 
@@ -26,7 +25,6 @@ final class Keyring {
     private static final long LONGEST_WINDOW_MILLIS = 60_000;
 
     private static final long MOST_AHEAD_MILLIS = 1_000;
-    private static final int MOST_AUTHS = 100_000;
 
     /** @param signature in small letters */
     record Signed(Key key, String signature, long timestampMillis) {
@@ -35,15 +33,7 @@ final class Keyring {
         }
     }
 
-    private record FirstUse(String address, long nanos) {
-        boolean hasExpired(long nowNanos) {
-            return Documents.millis(nowNanos - nanos) > LONGEST_WINDOW_MILLIS;
-        }
-    }
-
-    /** By signature, oldest first. */
-    private final Map<String, FirstUse> auths = new LinkedHashMap<>();
-
+    private final UsedAuths auths = new UsedAuths(TimeUnit.MILLISECONDS.toNanos(LONGEST_WINDOW_MILLIS));
     private final WebSettings settings;
     private final Map<ApiKey, Key> known = new ConcurrentHashMap<>();
 
@@ -80,21 +70,8 @@ final class Keyring {
         if (leftMillis <= 0 || leftMillis > LONGEST_WINDOW_MILLIS) {
             throw Refusal.outsideWindow("the signature must expire within the next " + LONGEST_WINDOW_MILLIS + " ms");
         }
-        if (!firstUser(args.getString(2).toLowerCase(Locale.ROOT), address).equals(address)) {
-            throw Refusal.copiedAuth();
-        }
+        auths.use(key.name(), args.getString(2).toLowerCase(Locale.ROOT), address, System.nanoTime());
         return key;
-    }
-
-    /** An auth signs nothing but its expiry, so two honest connections can have the same one. Those come from one address. */
-    private synchronized String firstUser(String signature, String address) {
-        long nowNanos = System.nanoTime();
-        for (Iterator<FirstUse> oldest = auths.values().iterator();
-                oldest.hasNext() && (oldest.next().hasExpired(nowNanos) || auths.size() > MOST_AUTHS); ) {
-            oldest.remove();
-        }
-        return auths.computeIfAbsent(signature, first -> new FirstUse(address, nowNanos))
-                .address();
     }
 
     /** Returns the timestamp. */

@@ -3,6 +3,7 @@ package meridian.frontend.web;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import meridian.client.marketdata.FeedRecord;
 import meridian.client.marketdata.LocalBook;
 import meridian.history.read.MarketHistory;
 import meridian.protocol.Envelope;
@@ -31,6 +32,11 @@ final class LiveBook {
     private TradeLink newest = new TradeLink();
     private long timeNanos;
     private long lastPrice;
+
+    /** No view falls between its messages. */
+    synchronized void apply(FeedRecord record) {
+        record.forEach(this::apply);
+    }
 
     synchronized void apply(DirectBuffer message, int offset, int length) {
         book.apply(message, offset, length);

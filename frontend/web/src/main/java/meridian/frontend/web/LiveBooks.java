@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import meridian.client.marketdata.FeedRecord;
 import meridian.client.marketdata.MarketDataClient;
 import meridian.client.marketdata.MarketDataListener;
 import meridian.platform.Clock;
@@ -21,9 +22,6 @@ final class LiveBooks implements Runnable, MarketDataListener {
 
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** No book has this ID, so a front end refuses a subscription to it at once, behind the data. Release 0.4.0 gives no other proof. */
-    private static final int PROBE = 0;
-
     private final WebSettings.Login login;
     private final Markets markets;
     private final Map<Integer, LiveBook> books = new ConcurrentHashMap<>();
@@ -33,10 +31,7 @@ final class LiveBooks implements Runnable, MarketDataListener {
 
     private volatile long servedNanos = System.nanoTime() - OUTAGE_NANOS;
     private volatile long timeline;
-    private boolean isProbing;
-    private long probeNanos;
-    private long probedNanos = servedNanos;
-    private long connectedNanos;
+
     private String failure;
     private long nextReviewNanos = System.nanoTime();
 
@@ -49,13 +44,13 @@ final class LiveBooks implements Runnable, MarketDataListener {
     public void run() {
         try (ClientNetwork network = login.networks().get();
                 MarketDataClient feed = new MarketDataClient(
-                        network, Clock.SYSTEM, login.feeds(), login.sessionId(), login.password(), this)) {
+                                network, Clock.SYSTEM, login.feeds(), login.sessionId(), login.password(), this)
+                        .byRecord()) {
             while (failure == null && !Thread.currentThread().isInterrupted()) {
                 timeline = feed.connectedTimeline();
                 review(feed);
                 feed.doWork(System.nanoTime());
-                long provenNanos = feed.upToDateAsOfNanos();
-                servedNanos = feed.isToldItsLag() || provenNanos - probedNanos > 0 ? provenNanos : probedNanos;
+                servedNanos = feed.upToDateAsOfNanos();
                 network.poll(feed.idleNanos());
             }
         }
@@ -98,20 +93,18 @@ final class LiveBooks implements Runnable, MarketDataListener {
     }
 
     @Override
+    public void onRecord(int instrumentId, FeedRecord record) {
+        books.get(instrumentId).apply(record);
+    }
+
+    @Override
     public void onRefused(int instrumentId, RefusalReason reason, long oldestNumber) {
-        if (instrumentId != PROBE) {
-            books.remove(instrumentId);
-            return;
-        }
-        isProbing = false;
-        if (!isUnavailable && probeNanos - connectedNanos > 0) {
-            probedNanos = probeNanos;
-        }
+        books.remove(instrumentId);
     }
 
     @Override
     public void onConnected(InetSocketAddress frontEnd) {
-        connectedNanos = System.nanoTime();
+
         isUnavailable = false;
     }
 
@@ -140,14 +133,6 @@ final class LiveBooks implements Runnable, MarketDataListener {
                 books.put(market.id(), new LiveBook());
                 feed.subscribe(market.id(), BookView.Orders, MarketDataClient.FROM_SNAPSHOT);
             }
-        }
-        if (!isProbing
-                && feed.connected()
-                && !feed.isToldItsLag()
-                && System.nanoTime() - connectedNanos > REVIEW_NANOS) {
-            isProbing = true;
-            probeNanos = System.nanoTime();
-            feed.subscribe(PROBE, BookView.Orders, MarketDataClient.FROM_SNAPSHOT);
         }
     }
 }

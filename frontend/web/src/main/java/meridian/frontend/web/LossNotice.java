@@ -25,10 +25,14 @@ final class LossNotice {
 
     private static final int MOST_REFUSED_ORDERS = 1_024;
 
+    /** A program whose address keeps changing must not be shut out either. Further ones share one notice. */
+    private static final int MOST_PROGRAMS = 64;
+
     /** Null if there is nothing to tell. */
     private final VenueTimelines.Timeline resumed;
 
     private final Map<String, Integer> refusalsByName = new HashMap<>();
+    private final Map<Program, LossNotice> byProgram = new HashMap<>();
     private boolean hasToldReader;
     private boolean hasToldStream;
     private boolean hasToldTrader;
@@ -69,6 +73,13 @@ final class LossNotice {
                         after -> Instant.now().isBefore(startOf(after).plus(REPEATED_FOR))
                                 || !hasTradedFromSequence.test(after.firstSequence()))
                 .orElse(null));
+    }
+
+    /** Each program that uses the key has a notice of its own. */
+    synchronized LossNotice to(Program program) {
+        return resumed == null || byProgram.size() >= MOST_PROGRAMS
+                ? byProgram.getOrDefault(program, this)
+                : byProgram.computeIfAbsent(program, first -> new LossNotice(resumed));
     }
 
     /** @param isOfFills a program fetches those again once it has heard, and so shows that it has */

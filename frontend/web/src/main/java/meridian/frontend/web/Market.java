@@ -2,21 +2,45 @@ package meridian.frontend.web;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
+import java.util.regex.Pattern;
 import meridian.client.Decimals;
 import meridian.client.query.ReferenceData;
 import meridian.history.read.AccountHistory;
 import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.Side;
 
 /** A book as it was last described, and how its integers are written. */
 record Market(ReferenceData.Instrument listing, String baseCoin, ReferenceData.Asset quote) {
+    static final String PERPETUAL = "-PERP";
+
+    private static final int SHORTEST_USUAL_COIN = 3;
+
     static Market of(ReferenceData.Instrument listing, ReferenceData reference) {
+        ReferenceData.Asset quote = reference.asset(listing.quoteAssetId()).orElseThrow();
         String baseCoin = listing.kind() == InstrumentKind.Spot
                 ? reference.asset(listing.baseAssetId()).orElseThrow().symbol()
-                : listing.symbol().replaceFirst("-PERP$", "");
-        return new Market(
-                listing, baseCoin, reference.asset(listing.quoteAssetId()).orElseThrow());
+                : baseOfPerpetual(listing.symbol(), quote.symbol(), reference);
+        return new Market(listing, baseCoin, quote);
+    }
+
+    /** ETH-PERP, ETHUSD-PERP and ETH-USD-PERP are all on ETH, but TUSD-PERP is not on T. */
+    private static String baseOfPerpetual(String symbol, String quoteCoin, ReferenceData reference) {
+        String name = symbol.replaceFirst(PERPETUAL + "$", "");
+        String base = name.replaceFirst("-?" + Pattern.quote(quoteCoin) + "$", "");
+        boolean isCoin = base.length() >= SHORTEST_USUAL_COIN
+                || reference.assets().stream().anyMatch(asset -> asset.symbol().equals(base));
+        return isCoin ? base : name;
+    }
+
+    List<String> pair() {
+        return List.of(category(), baseCoin, quote.symbol());
+    }
+
+    boolean isDelisted() {
+        return listing.status() == InstrumentStatus.Delisted;
     }
 
     int id() {

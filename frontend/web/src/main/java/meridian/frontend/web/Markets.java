@@ -19,7 +19,6 @@ import meridian.history.read.AccountHistory;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.protocol.TimelineName;
-import meridian.protocol.sbe.InstrumentStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +32,7 @@ final class Markets implements Runnable {
     private final WebSettings.Login login;
     private volatile Map<String, Market> bySymbol = Map.of();
     private volatile Map<Integer, Market> byId = Map.of();
+    private volatile Set<List<String>> livePairs = Set.of();
     private volatile ReferenceData listings;
     private volatile JsonObject timelineSummary = new JsonObject();
     private volatile long refreshedNanos = System.nanoTime() - STALE_NANOS;
@@ -72,14 +72,24 @@ final class Markets implements Runnable {
 
     /** A book keeps its ID and its decimals, so orders can go on while queries are not answered. */
     Market findAtAnyAge(String category, String symbol) {
-        if (!bySymbol.containsKey(symbol.toUpperCase(Locale.ROOT))) {
+        Market market = bySymbol.get(venuesSymbol(category, symbol));
+        if (market == null) {
             requireCurrent();
         }
-        Market market = bySymbol.get(symbol.toUpperCase(Locale.ROOT));
         if (market == null || !market.category().equals(category)) {
             throw noSuchSymbol(category);
         }
         return market;
+    }
+
+    /** At Bybit a perpetual has the same symbol as its spot book, so the ending may be left out. */
+    private String venuesSymbol(String category, String given) {
+        String symbol = given.toUpperCase(Locale.ROOT);
+        Market named = bySymbol.get(symbol);
+        boolean lacksEnding = category.equals("linear")
+                && (named == null || named.isSpot())
+                && bySymbol.containsKey(symbol + Market.PERPETUAL);
+        return lacksEnding ? symbol + Market.PERPETUAL : symbol;
     }
 
     private static Refusal noSuchSymbol(String category) {
@@ -89,7 +99,7 @@ final class Markets implements Runnable {
     /** The books of a request's category that have its symbol and its base coin, if it names those. Delisted books are among them. */
     List<Market> chosenBy(Query request) {
         String category = request.category();
-        String symbol = request.text("symbol", "");
+        String symbol = venuesSymbol(category, request.text("symbol", ""));
         String baseCoin = request.text("baseCoin", "");
         if (category.equals("linear") || category.equals("inverse")) {
             allowSettleCoin(request);
@@ -153,6 +163,13 @@ final class Markets implements Runnable {
         return new Ids(reference().timelines());
     }
 
+    /** The timeline that began with it. */
+    Optional<Long> newestLoss() {
+        return Optional.ofNullable(listings)
+                .flatMap(known -> known.timelines().newestAfterLoss())
+                .map(after -> after.name());
+    }
+
     JsonObject timelineSummary() {
         return timelineSummary;
     }
@@ -177,6 +194,11 @@ final class Markets implements Runnable {
     /** Whether another book has taken its symbol. */
     boolean hasRelisted(Market market) {
         return bySymbol.getOrDefault(market.symbol(), market).id() != market.id();
+    }
+
+    /** Whether it is delisted, and another book trades its pair. ccxt keeps one book for each pair. */
+    boolean hasSuccessor(Market market) {
+        return market.isDelisted() && livePairs.contains(market.pair());
     }
 
     long venueNanos() {
@@ -214,11 +236,12 @@ final class Markets implements Runnable {
             Market market = Market.of(listing, reference);
             numbered.put(market.id(), market);
             // A delisted book's symbol can be used again.
-            named.merge(
-                    market.symbol(),
-                    market,
-                    (one, other) -> other.listing().status() == InstrumentStatus.Delisted ? one : other);
+            named.merge(market.symbol(), market, (one, other) -> other.isDelisted() ? one : other);
         }
+        livePairs = named.values().stream()
+                .filter(market -> !market.isDelisted())
+                .map(Market::pair)
+                .collect(Collectors.toSet());
         byId = numbered;
         timelineSummary = LossNotice.summary(reference.timelines());
         bySymbol = named;

@@ -11,12 +11,18 @@ import meridian.protocol.sbe.OrderStatus;
 record OrderFilter(boolean plain, boolean stops) {
     static final OrderFilter ALL = new OrderFilter(true, true);
 
+    private static final OrderFilter PLAIN = new OrderFilter(true, false);
     private static final OrderFilter STOPS = new OrderFilter(false, true);
     private static final Map<String, OrderFilter> NAMED =
-            Map.of("Order", new OrderFilter(true, false), "StopOrder", STOPS, "tpslOrder", STOPS);
+            Map.of("Order", PLAIN, "StopOrder", STOPS, "tpslOrder", STOPS, "All", ALL);
 
     static OrderFilter of(Query request) {
         return request.choice("orderFilter", NAMED, ALL);
+    }
+
+    /** As at Bybit, a program that clears its orders on spot keeps its stops, unless it names them. */
+    static OrderFilter ofCancelAll(Query request) {
+        return request.choice("orderFilter", NAMED, request.category().equals("spot") ? PLAIN : ALL);
     }
 
     List<OwnOrder> openOrders(QueryClient venue, Set<Integer> bookIds) {

@@ -34,6 +34,7 @@ record OrderList(List<OwnOrder> orders, String cursor, Ids ids, AccountStatement
         }
         Optional<OrderName> name = OrderRequests.name(query, ids);
         OrderFilter filter = OrderFilter.of(query);
+
         int limit = query.limit(MOST_ORDERS, MOST_ORDERS);
         long beforeRank = ids.cursorIn(query, 1).map(numbers -> numbers[0]).orElse(Long.MAX_VALUE);
         query.refuseUnread();

@@ -58,6 +58,8 @@ final class OrderRequests {
             "PostOnly",
             TimeInForce.PostOnly);
     private static final Map<String, SelfTradeRule> SELF_TRADE_RULES = Map.of(
+            "None",
+            SelfTradeRule.CancelResting,
             "CancelMaker",
             SelfTradeRule.CancelResting,
             "CancelTaker",
@@ -66,7 +68,7 @@ final class OrderRequests {
             SelfTradeRule.CancelBoth);
     static final Map<String, TriggerSource> SOURCES =
             Map.of("LastPrice", TriggerSource.LastTrade, "MarkPrice", TriggerSource.Mark);
-    private static final Map<String, Boolean> FLAGS = Map.of("true", true, "false", false);
+    private static final Map<String, Boolean> FLAGS = Map.of("true", true, "false", false, "0", false);
     private static final Map<String, Boolean> IS_RISING = Map.of("1", true, "2", false);
     private static final Map<String, Boolean> IS_QUOTE = Map.of("quoteCoin", true, "baseCoin", false);
 
@@ -87,7 +89,7 @@ final class OrderRequests {
 
     /** @param isAboveMarket judges the trigger of a stop that {@link #lacksDirection} */
     static UnsafeBuffer create(Query order, Market market, String tag, LongPredicate isAboveMarket) {
-        Stream.of("positionIdx", "isLeverage", "closeOnTrigger").forEach(name -> order.allow(name, "0", "false"));
+        Stream.of("positionIdx", "isLeverage").forEach(name -> order.allow(name, "0", "false"));
         Side side = order.choice("side", SIDES);
         boolean isMarket = order.choice("orderType", TYPES) == OrderType.Market;
         TimeInForce life = order.choice("timeInForce", TIMES_IN_FORCE, TimeInForce.GoodTillCancel);
@@ -100,8 +102,10 @@ final class OrderRequests {
         if (isMarket) {
             order.allow("price", "0");
         }
+        boolean closesOnTrigger = order.choice("closeOnTrigger", FLAGS, false);
         // ccxt marks a stop-loss as reduce-only on spot too, where there is no position.
-        boolean reduces = order.choice("reduceOnly", FLAGS, false) && !(market.isSpot() && triggerPrice != 0);
+        boolean reduces = (order.choice("reduceOnly", FLAGS, false) || closesOnTrigger)
+                && !(market.isSpot() && triggerPrice != 0);
         return encode(new ExtendedOrderEncoder(), request -> {
             request.instrumentId((short) market.id())
                     .side(side)

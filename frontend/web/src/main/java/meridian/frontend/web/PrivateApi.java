@@ -1,6 +1,5 @@
 package meridian.frontend.web;
 
-import io.vertx.core.MultiMap;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.json.JsonObject;
 import java.nio.charset.StandardCharsets;
@@ -17,20 +16,21 @@ record PrivateApi(
         return path.startsWith(ORDER_PATH) && Trading.OPERATIONS.contains(path.substring(ORDER_PATH.length()));
     }
 
-    CompletableFuture<JsonObject> post(String path, MultiMap headers, byte[] body, Caller address) {
+    CompletableFuture<JsonObject> post(HttpServerRequest request, byte[] body, Caller address) {
         long receivedNanos = System.nanoTime();
         Keyring.Signed signed;
         try {
-            signed = keyring.verify(headers, body);
+            signed = keyring.verify(request.headers(), body);
         } catch (Refusal refusal) {
             address.admit();
             throw refusal;
         }
         signed.key().payer(address).admit();
         return trading.carryOut(
-                path.substring(ORDER_PATH.length()),
+                request.path().substring(ORDER_PATH.length()),
                 new Trading.Instruction(
                         signed.key(),
+                        sender(request),
                         new Query(JsonText.object(body)),
                         Optional.of(signed),
                         signed.timestampMillis(),
@@ -42,7 +42,11 @@ record PrivateApi(
         return accounts.at(request.path()).map(endpoint -> {
             byte[] signedQuery = Objects.toString(request.query(), "").getBytes(StandardCharsets.ISO_8859_1);
             Key key = keyring.verify(request.headers(), signedQuery).key();
-            return endpoint.answer(key, query);
+            return endpoint.answer(new AccountEndpoints.Reader(key, sender(request)), query);
         });
+    }
+
+    private static Program sender(HttpServerRequest request) {
+        return Program.of(request.remoteAddress().hostAddress(), request.headers());
     }
 }

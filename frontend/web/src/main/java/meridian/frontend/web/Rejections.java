@@ -3,6 +3,7 @@ package meridian.frontend.web;
 import io.vertx.core.json.JsonObject;
 import meridian.client.RejectionText;
 import meridian.client.Response;
+import meridian.protocol.sbe.RejectReason;
 
 /** The venue's rejections under the API's codes. */
 final class Rejections {
@@ -51,6 +52,18 @@ final class Rejections {
             case NotionalTooSmall -> Refusal.rejected(110_094, text);
             default -> Refusal.rejected(OTHER, text);
         };
+    }
+
+    /** One that waits for a fall is rejected if its trigger is not below the price. */
+    static boolean isOfFallingStop(Response.Rejected rejection, Query request) {
+        return rejection.reason() == RejectReason.WouldTrigger
+                && (request.has("triggerDirection")
+                        ? request.text("triggerDirection").equals("2")
+                        : rejection.actual() > rejection.allowed());
+    }
+
+    static Refusal fallingStop(Refusal wouldTrigger) {
+        return Refusal.rejected(110_093, wouldTrigger.getMessage());
     }
 
     private static Refusal replayed() {

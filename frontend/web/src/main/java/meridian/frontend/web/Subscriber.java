@@ -6,9 +6,12 @@ import io.vertx.core.json.Json;
 import io.vertx.core.json.JsonObject;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** A WebSocket for market data. */
 final class Subscriber extends Conversation {
@@ -42,7 +45,7 @@ final class Subscriber extends Conversation {
             answer.put("op", operation).put("req_id", Objects.toString(request.getValue("req_id"), ""));
             switch (operation) {
                 case "ping" -> answer.put("ret_msg", "pong");
-                case "subscribe" -> snapshots.addAll(subscribe(topicsOf(request)));
+                case "subscribe" -> subscribe(topicsOf(request), snapshots);
                 case "unsubscribe" ->
                     topicsOf(request).stream()
                             .map(topics::remove)
@@ -60,21 +63,31 @@ final class Subscriber extends Conversation {
         caller.onAnswered(snapshots.stream().mapToLong(String::length).sum());
     }
 
-    /** To all of them, or to none. Returns their snapshots. */
-    private List<String> subscribe(List<String> names) {
-        List<String> added =
-                names.stream().filter(name -> !topics.containsKey(name)).toList();
-        if (topics.size() + added.size() > MOST_TOPICS) {
+    /** To each that can be had. The refusal names the others. */
+    private void subscribe(List<String> names, List<String> snapshots) {
+        if (topics.size()
+                        + names.stream()
+                                .filter(name -> !topics.containsKey(name))
+                                .count()
+                > MOST_TOPICS) {
             throw Refusal.tooMany("a connection may have " + MOST_TOPICS + " topics");
         }
-        List<Topic> found =
-                added.stream().map(name -> streams.find(name, category)).toList();
-        List<String> snapshots =
-                found.stream().map(Topic::snapshot).filter(Objects::nonNull).toList();
-        for (Topic topic : found) {
-            topics.put(topic.name, topic);
-            streams.join(topic, this);
+        Map<String, String> refusedByReason = new LinkedHashMap<>();
+        for (String name : names) {
+            try {
+                Topic topic = topics.containsKey(name) ? topics.get(name) : streams.find(name, category);
+                Optional.ofNullable(topic.snapshot()).ifPresent(snapshots::add);
+                if (topics.put(name, topic) == null) {
+                    streams.join(topic, this);
+                }
+            } catch (Refusal refusal) {
+                refusedByReason.merge(refusal.getMessage(), name, (earlier, later) -> earlier + ", " + later);
+            }
         }
-        return snapshots;
+        if (!refusedByReason.isEmpty()) {
+            throw Refusal.badParameter(refusedByReason.entrySet().stream()
+                    .map(refused -> refused.getValue() + ": " + refused.getKey())
+                    .collect(Collectors.joining("; ")));
+        }
     }
 }

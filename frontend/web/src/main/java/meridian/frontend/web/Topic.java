@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -50,9 +51,8 @@ abstract class Topic {
     /** Null if there is none. */
     abstract String news();
 
-    final String message(String type, long timeMillis, Object data) {
-        return JsonObject.of("topic", name, "type", type, "ts", timeMillis, "data", data)
-                .encode();
+    final JsonObject message(String type, long timeMillis, Object data) {
+        return JsonObject.of("topic", name, "type", type, "ts", timeMillis, "data", data);
     }
 
     private static final class Trades extends Topic {
@@ -79,9 +79,11 @@ abstract class Topic {
             return trades.isEmpty()
                     ? null
                     : message(
-                            "snapshot",
-                            Documents.millis(trades.get(trades.size() - 1).timeNanos()),
-                            trades.stream().map(this::entry).toList());
+                                    "snapshot",
+                                    Documents.millis(
+                                            trades.get(trades.size() - 1).timeNanos()),
+                                    trades.stream().map(this::entry).toList())
+                            .encode();
         }
 
         private JsonObject entry(MarketHistory.Trade trade) {
@@ -110,7 +112,8 @@ abstract class Topic {
 
         @Override
         String snapshot() {
-            return message("snapshot", Documents.millis(venue.markets().venueNanos()), sent);
+            return message("snapshot", Documents.millis(venue.markets().venueNanos()), sent)
+                    .encode();
         }
 
         @Override
@@ -122,8 +125,12 @@ abstract class Topic {
     }
 
     private static final class Depth extends Topic {
+        /** Programs take the best prices for dead if they are not repeated, as Bybit does. */
+        private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
         private final int depth;
         private LiveBook.View sent;
+        private long sentNanos = System.nanoTime();
 
         Depth(String name, Market market, LiveBook book, int depth) {
             super(name, market, book);
@@ -133,27 +140,33 @@ abstract class Topic {
 
         @Override
         String snapshot() {
-            return message(
-                    "snapshot",
-                    Documents.millis(sent.timeNanos()),
-                    Documents.book(market, sent, sent.bids(), sent.asks()));
+            return message("snapshot", sent.bids(), sent.asks());
         }
 
         @Override
         String news() {
-            if (book.number() == sent.number()) {
+            if (book.number() != sent.number()) {
+                LiveBook.View before = sent;
+                sent = book.view(depth);
+                List<LocalBook.Level> bids = changes(before.bids(), sent.bids());
+                List<LocalBook.Level> asks = changes(before.asks(), sent.asks());
+                if (!bids.isEmpty() || !asks.isEmpty()) {
+                    sentNanos = System.nanoTime();
+                    return depth == 1 ? snapshot() : message("delta", bids, asks);
+                }
+            }
+            if (depth != 1 || System.nanoTime() - sentNanos < REPEAT_NANOS) {
                 return null;
             }
-            LiveBook.View before = sent;
-            sent = book.view(depth);
-            List<LocalBook.Level> bids = changes(before.bids(), sent.bids());
-            List<LocalBook.Level> asks = changes(before.asks(), sent.asks());
-            if (bids.isEmpty() && asks.isEmpty()) {
-                return null;
-            }
-            return depth == 1
-                    ? snapshot()
-                    : message("delta", Documents.millis(sent.timeNanos()), Documents.book(market, sent, bids, asks));
+            sentNanos = System.nanoTime();
+            return snapshot();
+        }
+
+        private String message(String type, List<LocalBook.Level> bids, List<LocalBook.Level> asks) {
+            long millis = Documents.millis(sent.timeNanos());
+            return message(type, millis, Documents.book(market, sent, bids, asks))
+                    .put("cts", millis)
+                    .encode();
         }
 
         private static List<LocalBook.Level> changes(List<LocalBook.Level> before, List<LocalBook.Level> now) {

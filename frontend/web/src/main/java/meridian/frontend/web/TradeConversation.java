@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
 /** A WebSocket that takes orders. It signs once, and each request then carries only its time. */
@@ -19,6 +20,9 @@ final class TradeConversation extends Conversation {
     private static final String ORDER = "order.";
     private static final long REVIEW_MILLIS = 5_000;
 
+    private static final AtomicLong OPENED = new AtomicLong();
+
+    private final long number = OPENED.incrementAndGet();
     private final PrivateApi api;
     private final Context context = Vertx.currentContext();
 
@@ -26,6 +30,8 @@ final class TradeConversation extends Conversation {
 
     /** Null until it has signed. */
     private Key key;
+
+    private Optional<Long> lossAtAuth;
 
     /** Complete once the newest request has been sent or refused. Those that wait for a query keep their order by it. */
     private CompletableFuture<?> handedOn = CompletableFuture.completedFuture(null);
@@ -83,6 +89,13 @@ final class TradeConversation extends Conversation {
         }
     }
 
+    /** A connection that has lived through a loss is told of it, whoever else at its address has been. */
+    private Program sender() {
+        return api.trading().markets().newestLoss().equals(lossAtAuth)
+                ? program()
+                : program().on(number);
+    }
+
     @SuppressWarnings("FutureReturnValueIgnored") // The next request waits only for the outer future.
     private CompletableFuture<JsonObject> inTurn(String operation, Trading.Instruction instruction) {
         Trading trading = api.trading();
@@ -102,6 +115,7 @@ final class TradeConversation extends Conversation {
             case "ping" -> {}
             case "auth" -> {
                 key = api.keyring().verify(request, address());
+                lossAtAuth = api.trading().markets().newestLoss();
                 return api.queries().admit(key).thenApply(valid -> new JsonObject());
             }
             case "order.create", "order.amend", "order.cancel" -> {
@@ -117,7 +131,8 @@ final class TradeConversation extends Conversation {
                 long madeMillis = Keyring.requireFresh(new Query(header));
                 return inTurn(
                         operation.substring(ORDER.length()),
-                        new Trading.Instruction(key, new Query(fields), Optional.empty(), madeMillis, receivedNanos));
+                        new Trading.Instruction(
+                                key, sender(), new Query(fields), Optional.empty(), madeMillis, receivedNanos));
             }
             default -> throw Refusal.badParameter("op must be auth, order.create, order.amend, order.cancel or ping");
         }

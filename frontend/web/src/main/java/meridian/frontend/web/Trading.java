@@ -24,7 +24,13 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
      * @param madeMillis its timestamp
      * @param receivedNanos from before its timestamp was checked
      */
-    record Instruction(Key key, Query fields, Optional<Keyring.Signed> signed, long madeMillis, long receivedNanos) {
+    record Instruction(
+            Key key,
+            Program program,
+            Query fields,
+            Optional<Keyring.Signed> signed,
+            long madeMillis,
+            long receivedNanos) {
         String signature() {
             return signed.map(Keyring.Signed::signature).orElse("");
         }
@@ -76,7 +82,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         if (!operation.equals("cancel")) {
             String name = fields.text("orderLinkId", operation.equals("amend") ? fields.text("orderId", "") : "");
             long waitedMillis = Documents.millis(System.nanoTime() - instruction.receivedNanos());
-            instruction.key().loss().onOrder(name, instruction.madeMillis(), waitedMillis);
+            instruction.key().loss().to(instruction.program()).onOrder(name, instruction.madeMillis(), waitedMillis);
         }
         Market market = markets.findAtAnyAge(fields.category(), fields.text("symbol"));
         if (operation.equals("create")) {
@@ -140,7 +146,10 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         } else if (outcome instanceof Response.DoneForOrder order) {
             return AccountDocuments.names(ids, order.sessionId(), order.orderRef(), tag);
         } else if (outcome instanceof Response.Rejected rejection) {
-            throw Rejections.of(rejection, notation(instruction.fields(), market, rejection), ids);
+            Refusal refusal = Rejections.of(rejection, notation(instruction.fields(), market, rejection), ids);
+            throw Rejections.isOfFallingStop(rejection, instruction.fields())
+                    ? Rejections.fallingStop(refusal)
+                    : refusal;
         }
         throw Refusal.unknownOutcome();
     }

@@ -188,7 +188,7 @@ final class WebServer extends VerticleBase {
         });
         request.endHandler(ended -> {
             try {
-                answerLater(request, caller, api.post(request.path(), request.headers(), body.getBytes(), caller));
+                answerLater(request, caller, api.post(request, body.getBytes(), caller));
             } catch (RuntimeException e) {
                 refuse(request, e);
             }

@@ -39,6 +39,11 @@ public record Notice(Code code, long number, String text) {
          */
         AS_OF,
         /**
+         * From a subscriber, a request for these. To that subscriber: each feed of which it has been sent a message on this connection now
+         * stands between two records.
+         */
+        WHOLE,
+        /**
          * The client has messages that are not in the venue's history. The number is the last that is known to stand. A refusal of the
          * login or the subscription follows.
          */

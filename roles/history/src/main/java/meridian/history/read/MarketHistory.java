@@ -6,6 +6,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import meridian.history.rows.Candles;
@@ -53,6 +54,20 @@ public record MarketHistory(Sql sql, int instrumentId) {
                 fromNanos,
                 beforeNanos,
                 limit);
+    }
+
+    /** The start of the first or the last minute of the range that had a trade. */
+    public Optional<Long> tradedMinute(long fromNanos, long beforeNanos, boolean first) throws SQLException {
+        return sql
+                .list(
+                        "select time_nanos from candles where instrument_id = ? and time_nanos >= ? and time_nanos < ? order by time_nanos "
+                                + (first ? "asc" : "desc") + " limit 1",
+                        row -> row.getLong(1),
+                        instrumentId,
+                        fromNanos,
+                        beforeNanos)
+                .stream()
+                .findFirst();
     }
 
     /** Joins the minutes of each period, and returns the periods that had a trade by their starts. */

@@ -29,9 +29,24 @@ public final class Upkeep {
                     setAside(sql, table, progress.timelines().currentId(), "sequence > ?", after));
         }
         CandleTable.rebuildAfter(sql, after);
-        sql.update("update progress set sequence = ?, abandoned_after = null", after);
+        sql.update(
+                "update progress set sequence = ?, time_nanos = ?, abandoned_after = null",
+                after,
+                newestNanos(sql, progress));
         sql.commit();
         return moved;
+    }
+
+    /** The time of the last record that has left a row. Records without rows may have followed, but the history must not claim more than it has. */
+    private static long newestNanos(Sql sql, Progress progress) throws SQLException {
+        long newest = progress.openedNanos();
+        for (Table table : Table.values()) {
+            newest = Math.max(
+                    newest,
+                    sql.list("select max(time_nanos) from " + table.label(), row -> row.getLong(1))
+                            .get(0));
+        }
+        return newest;
     }
 
     static long setAside(Sql sql, Table table, long timelineId, String condition, Object value) throws SQLException {

@@ -5,8 +5,11 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import meridian.client.keys.ApiKey;
 import meridian.client.keys.MasterKey;
+import meridian.client.query.QueryClient;
 import meridian.client.query.QueryException;
 import meridian.client.query.SessionTerms;
 import meridian.operator.OperatorException;
@@ -14,6 +17,7 @@ import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.cli.Table;
 import meridian.operator.venue.MasterKeyFile;
+import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -50,6 +54,9 @@ public final class ApiKeyCommand {
         /** Staff number other sessions themselves, and would find the next number taken. */
         private static final int LEFT_TO_STAFF = 10_000;
 
+        private static final int HIGHEST_SESSION_ID = 999_999;
+        private static final int MOST_TRIES = 1_000;
+
         @Parameters(paramLabel = "ACCOUNT", description = "The account's number.")
         private int accountId;
 
@@ -60,7 +67,7 @@ public final class ApiKeyCommand {
                 names = "--new-session",
                 paramLabel = "ID",
                 description =
-                        "An unused number for the key's session. Default: the next above the highest, and above 10000.")
+                        "An unused number for the key's session. Default: the next above the highest, and above 10000, or any unused one once 999999 is taken.")
         private int newSessionId;
 
         @Option(
@@ -111,10 +118,31 @@ public final class ApiKeyCommand {
 
         private int nextSessionId() {
             long now = venue().presentSequence();
-            return Math.max(
-                            LEFT_TO_STAFF,
-                            venue().query(client -> client.atLeast(now).venue().highestSessionId()))
-                    + 1;
+            return venue().query(client -> {
+                int highest = client.atLeast(now).venue().highestSessionId();
+                return highest < HIGHEST_SESSION_ID ? Math.max(LEFT_TO_STAFF, highest) + 1 : anyUnusedId(client);
+            });
+        }
+
+        private static int anyUnusedId(QueryClient client) {
+            return ThreadLocalRandom.current()
+                    .ints(MOST_TRIES, LEFT_TO_STAFF + 1, HIGHEST_SESSION_ID)
+                    .filter(sessionId -> isUnused(client, sessionId))
+                    .findFirst()
+                    .orElseThrow(() -> new OperatorException(
+                            "nearly all numbers of sessions are taken; give an unused one with --new-session"));
+        }
+
+        private static boolean isUnused(QueryClient client, int sessionId) {
+            try {
+                client.sessionKind(sessionId);
+                return false;
+            } catch (QueryException e) {
+                if (e.refusal().equals(Optional.of(RefusalReason.InvalidField))) {
+                    return true;
+                }
+                throw e;
+            }
         }
 
         static final class Rights {
