@@ -28,6 +28,17 @@ public interface Node {
     /** For whichever thread hears a sequencer say that it leads. */
     default void onLeaderHeard(NodeConfig leader, long term) {}
 
+    /**
+     * Whether this front end hears neither a leader nor the other site, in a cluster with a third place. The venue may then be trading
+     * without its site. For any thread.
+     */
+    default boolean isSiteStranded() {
+        return false;
+    }
+
+    /** For the thread that watches the sites. */
+    default void setSiteStranded(boolean stranded) {}
+
     NodeConfig config();
 
     Clock clock();

@@ -65,6 +65,7 @@ public final class LiveNode implements Node, AutoCloseable {
     private final CompletableFuture<String> haltReason = new CompletableFuture<>();
     private final NodeIdentity identity;
     private final LeadingSite leadingSite;
+    private volatile boolean siteStranded;
     private final ClusterConfig site;
     private volatile Supplier<CompletableFuture<Boolean>> admission = NettyNetwork.ADMIT_ALL;
     private volatile boolean isolated;
@@ -220,6 +221,16 @@ public final class LiveNode implements Node, AutoCloseable {
     @Override
     public void onLeaderHeard(NodeConfig leader, long term) {
         leadingSite.onLeaderHeard(leader, term);
+    }
+
+    @Override
+    public boolean isSiteStranded() {
+        return siteStranded;
+    }
+
+    @Override
+    public void setSiteStranded(boolean stranded) {
+        siteStranded = stranded;
     }
 
     @Override

@@ -55,6 +55,7 @@ final class LeaderProbe implements LinkHandler {
 
     private long dialledNanos;
     private long newsNanos;
+    private long ledNanos;
     private long reachedNanos;
     private long inReachSinceNanos;
     /** The start of the last attempt that did not connect. */
@@ -67,11 +68,20 @@ final class LeaderProbe implements LinkHandler {
         this.node = node;
         this.network = network;
         this.sequencer = sequencer;
-        dialledNanos = newsNanos = reachedNanos = failedNanos = node.clock().nanoTime() - PARTITION_NANOS;
+        dialledNanos =
+                newsNanos = ledNanos = reachedNanos = failedNanos = node.clock().nanoTime() - PARTITION_NANOS;
     }
 
     boolean isOfOtherSite() {
         return !sequencer.sharesASiteWith(node.config());
+    }
+
+    boolean leads(long nowNanos) {
+        return nowNanos - ledNanos < SILENCE_NANOS;
+    }
+
+    boolean speaks(long nowNanos) {
+        return nowNanos - newsNanos < SILENCE_NANOS;
     }
 
     /** For so long that a leader among its neighbours has been heard. A frozen process is within reach, and leads nobody. */
@@ -153,6 +163,7 @@ final class LeaderProbe implements LinkHandler {
         }
         if (messages.as(status).reign() != IngressFrames.NO_REIGN) {
             node.onLeaderHeard(sequencer, status.term());
+            ledNanos = node.clock().nanoTime();
         }
         newsNanos = node.clock().nanoTime();
         onReached(newsNanos);

@@ -28,6 +28,7 @@ public final class SiteWatch implements Duty {
 
     private final Node node;
     private final Network network;
+    private final boolean hasThirdPlace;
     private final List<LeaderProbe> everybody;
     private final List<LeaderProbe> otherSite;
     private final Queue<Newcomer> newcomers = new ArrayBlockingQueue<>(MOST_WAITING);
@@ -36,6 +37,7 @@ public final class SiteWatch implements Duty {
     SiteWatch(Node node, Network network) {
         this.node = node;
         this.network = network;
+        hasThirdPlace = node.cluster().places().size() > 2;
         everybody = node.cluster().nodes(NodeRole.SEQUENCER).stream()
                 .filter(sequencer -> !node.cluster().isArbiter(sequencer))
                 .map(sequencer -> new LeaderProbe(node, network, sequencer))
@@ -68,11 +70,16 @@ public final class SiteWatch implements Duty {
     @Override
     public int doWork(long nowNanos) {
         int inReach = 0;
+        int speaking = 0;
+        boolean led = false;
         for (int i = 0; i < everybody.size(); i++) {
             LeaderProbe probe = everybody.get(i);
             probe.poll(nowNanos, !newcomers.isEmpty());
             inReach += probe.isOfOtherSite() && probe.hasLongBeenInReach(nowNanos) ? 1 : 0;
+            speaking += probe.isOfOtherSite() && probe.speaks(nowNanos) ? 1 : 0;
+            led |= probe.leads(nowNanos);
         }
+        node.setSiteStranded(hasThirdPlace && !led && 2 * speaking <= otherSite.size());
         if (2 * inReach > otherSite.size()) {
             openUntilNanos = nowNanos + VERDICT_LASTS_NANOS;
         }

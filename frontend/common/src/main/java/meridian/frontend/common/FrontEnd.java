@@ -129,7 +129,8 @@ public abstract class FrontEnd implements Duty {
         if (supply != null || found == Supply.PROMPT) {
             inDoubt = found.mayBeOwn || watch.hasDoubts(nowNanos);
             others.poll(nowNanos, inDoubt);
-            onSupply(found, found.mayBeOwn && others.oneMayBeBetter());
+            boolean isLeftBehind = found != Supply.PROMPT && port.node.isSiteStranded();
+            onSupply(found, isLeftBehind || (found.mayBeOwn && others.oneMayBeBetter()));
         }
         while (!earlyLogins.isEmpty() && !earlyLogins.element().awaitsOutput()) {
             earlyLogins.remove().poll();

@@ -224,6 +224,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         if (!replicas.hasStarted() || !health.isInTrouble()) {
             cutOff = false;
         } else if (others.oneIsMuchQuickerThan(health.delayNanos(), !health.isDown())
+                || (health.isDown() && node.isSiteStranded())
                 || (health.hearsNobody() && others.allAreSilent())
                 || (others.severalAreAllSilent() && health.hearsOnlyItsOwnMachine())) {
             cutOff = true;
