@@ -28,6 +28,9 @@ final class VenueSite {
     private final boolean isArbiter;
     private final List<String> sites;
     private volatile String venue;
+    /** Until it has heard better, a member that has just started takes the first site for the venue, but does not say so. */
+    private volatile boolean isKnown;
+
     private boolean offering;
     private long offeredNanos;
     private int crippledSurveys;
@@ -39,11 +42,12 @@ final class VenueSite {
         isArbiter = cluster.isArbiter(self);
         sites = cluster.sites();
         venue = hasArbiter ? sites.get(0) : self.site();
+        isKnown = !hasArbiter;
     }
 
     /** Whether the venue is at another site than this member's, as far as it has heard. It then takes no input, even if it leads. */
     boolean isAway() {
-        return !venue.equals(self.site());
+        return !isKnown || !venue.equals(self.site());
     }
 
     /**
@@ -54,6 +58,12 @@ final class VenueSite {
     Optional<String> review(Report own, List<Report> inTouch, boolean wasHandedTheLead, long nowNanos) {
         if (!hasArbiter) {
             return Optional.empty();
+        }
+        if (!isKnown) {
+            inTouch.stream()
+                    .filter(peer -> !peer.is(Flag.AWAY_FROM_VENUE))
+                    .findAny()
+                    .ifPresent(peer -> settleAt(siteOf(peer)));
         }
         if (!own.is(Flag.LEADS)) {
             crippledSurveys = 0;
@@ -81,7 +91,7 @@ final class VenueSite {
                             inTouch.stream().map(this::siteOf).filter(sites::contains))
                     .flatMap(choices -> choices)
                     .findFirst();
-        } else if (wasHandedTheLead || turn > 0 || !able.contains(venue)) {
+        } else if (venue.equals(self.site()) || wasHandedTheLead || turn > 0 || !able.contains(venue)) {
             settleAt(self.site());
             return Optional.empty();
         }
@@ -107,6 +117,7 @@ final class VenueSite {
 
     private void settleAt(String site) {
         venue = site;
+        isKnown = true;
         offering = false;
     }
 

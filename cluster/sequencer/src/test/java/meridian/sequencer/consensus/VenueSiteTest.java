@@ -100,7 +100,27 @@ class VenueSiteTest {
         assertThat(of(E1).preferredAmong(peers(ARBITER, W1))).isEqualTo(peers(W1));
     }
 
+    @Test
+    void oneThatHasJustStartedGoesByItsPeersOrElseByTheClusterFile() {
+        Report restartedToo = report(E2, Flag.AWAY_FROM_VENUE);
+        VenueSite atAColdStart = justStarted(E1);
+
+        assertThat(justStarted(E1).review(leader(E1), List.of(restartedToo, report(W1), report(W2)), false, 0))
+                .contains("west");
+
+        assertThat(atAColdStart.isAway()).isTrue();
+        atAColdStart.review(leader(E1), List.of(restartedToo), false, 0);
+        assertThat(atAColdStart.isAway()).isFalse();
+    }
+
+    /** One that knows east to be the venue. */
     private VenueSite of(String name) {
+        VenueSite site = justStarted(name);
+        site.review(report(name), List.of(leader(E3)), false, 0);
+        return site;
+    }
+
+    private VenueSite justStarted(String name) {
         return new VenueSite(cluster, cluster.node(name).orElseThrow());
     }
 
