@@ -63,7 +63,11 @@ class AddingAnArbiter {
             assertThat(meridian("status")).doesNotContain("Warning");
 
             step("east was lost", () -> lose(withArbiter.site("east").nodes(), "west"));
-            step("most machines of west were lost", () -> lose(named("west-sequencer-1", "west-sequencer-2", "west-matching-1", "west-matching-2"), "east"));
+            step(
+                    "most machines of west were lost",
+                    () -> lose(
+                            named("west-sequencer-1", "west-sequencer-2", "west-matching-1", "west-matching-2"),
+                            "east"));
             step("the arbiter's disk was lost", () -> {
                 threePlaces.wipe("arbiter");
                 startAll();
@@ -93,7 +97,9 @@ class AddingAnArbiter {
                 .set(Setting.SNAPSHOT_EVERY_MESSAGES, 4_000);
         try (LocalCluster planned = LocalCluster.create(layout, node -> LAUNCH)) {
             withArbiter = planned.config();
-            List<NodeConfig> atSites = withArbiter.nodes().stream().filter(node -> !withArbiter.isArbiter(node)).toList();
+            List<NodeConfig> atSites = withArbiter.nodes().stream()
+                    .filter(node -> !withArbiter.isArbiter(node))
+                    .toList();
             ClusterFile.write(withArbiter.withNodes(atSites), planned.clusterFile());
         }
         twoSites = LocalCluster.attach(directory, node -> LAUNCH.with(release));
@@ -127,7 +133,10 @@ class AddingAnArbiter {
 
     private void startTheArbiter() {
         threePlaces.start("arbiter");
-        Await.until("all to vote", PATIENCE, () -> Await.unless(threePlaces.cluster().awaitLeader(PATIENCE).number("voters") == 7, "some do not"));
+        Await.until(
+                "all to vote",
+                PATIENCE,
+                () -> Await.unless(threePlaces.cluster().awaitLeader(PATIENCE).number("voters") == 7, "some do not"));
         threePlaces.awaitReady(PATIENCE);
     }
 
@@ -135,13 +144,19 @@ class AddingAnArbiter {
         nodes.forEach(node -> threePlaces.process(node.name()).handle().ifPresent(ProcessHandle::destroyForcibly));
         nodes.forEach(node -> threePlaces.process(node.name()).kill());
         List<NodeConfig> witnesses = withArbiter.site(successor).nodes(NodeRole.MATCHING);
-        Await.until(successor + " to take over", PATIENCE, () -> Await.unless(threePlaces.cluster().status(witnesses.get(0)).witnesses(), "it has not"));
+        Await.until(
+                successor + " to take over",
+                PATIENCE,
+                () -> Await.unless(
+                        threePlaces.cluster().status(witnesses.get(0)).witnesses(), "it has not"));
         traders.awaitOutcomes(500);
         startAll();
     }
 
     private void startAll() {
-        withArbiter.nodes().stream().filter(node -> !threePlaces.process(node.name()).isAlive()).forEach(node -> threePlaces.start(node.name()));
+        withArbiter.nodes().stream()
+                .filter(node -> !threePlaces.process(node.name()).isAlive())
+                .forEach(node -> threePlaces.start(node.name()));
         threePlaces.awaitReady(PATIENCE);
     }
 
@@ -153,8 +168,12 @@ class AddingAnArbiter {
         for (RecordedTraders.Trader trader : traders.all) {
             trader.client.awaitOutcomes(PATIENCE);
             assertThat(trader.failures).allMatch(RejectedException.class::isInstance);
-            long[] answered = trader.responses.stream().mapToLong(Response::clientOrderId).filter(id -> id != 0).toArray();
-            assertThat(answered).isEqualTo(LongStream.rangeClosed(1, answered.length).toArray());
+            long[] answered = trader.responses.stream()
+                    .mapToLong(Response::clientOrderId)
+                    .filter(id -> id != 0)
+                    .toArray();
+            assertThat(answered)
+                    .isEqualTo(LongStream.rangeClosed(1, answered.length).toArray());
         }
     }
 

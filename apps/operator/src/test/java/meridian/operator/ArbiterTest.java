@@ -52,7 +52,7 @@ class ArbiterTest {
     void openTheVenueAtEast() throws IOException {
         Launch launch = Launch.supervised().withFlags("-XX:TieredStopAtLevel=1");
         sites = new TwoSites(TwoSites.smallLayout(directory), Duration.ofMillis(2), launch, true);
-        startEverything();
+        sites.startAllUntilReady();
         sites.openAtEast();
         traders = new RecordedTraders(sites.at(EAST), 1);
         sites.sharePasswords();
@@ -86,7 +86,7 @@ class ArbiterTest {
         assertThat(sites.succeed(WEST, "reference unknown-at-west")).contains("77");
         assertThat(Files.readString(sites.at(NORTH).process(ARBITER).log())).contains("handover: to west-sequencer");
         sites.link.mend();
-        startEverything();
+        sites.startAllUntilReady();
         assertThat(sites.status("east-frontend-1").number("standby")).isOne();
         assertThatNobodyHasLostAnything();
     }
@@ -101,10 +101,19 @@ class ArbiterTest {
 
         awaitTrading();
 
+        Await.until(
+                "west to send its traders away",
+                PATIENCE,
+                () -> Await.unless(
+                        sites.status("west-frontend-1")
+                                .texts("not_ready")
+                                .toString()
+                                .contains("cut off"),
+                        "it keeps them"));
         assertThat(sites.status("west-matching-1").number("certified")).isEqualTo(certified);
         sites.link.mend();
         sites.linkToNorth(WEST).mend();
-        startEverything();
+        sites.startAllUntilReady();
         assertThatNobodyHasLostAnything();
     }
 
@@ -118,7 +127,7 @@ class ArbiterTest {
         assertThat(sites.succeed(WEST, "move west")).contains("west is the venue");
 
         awaitVenueAt(WEST);
-        startEverything();
+        sites.startAllUntilReady();
         assertThatNobodyHasLostAnything();
     }
 
@@ -133,26 +142,17 @@ class ArbiterTest {
         sites.promote(WEST);
         sites.succeed(WEST, "resume --all");
 
-        startEverything();
+        sites.startAllUntilReady();
         assertThat(cluster.awaitLeader(PATIENCE).texts("members")).contains(ARBITER);
         Await.until(
                 "all to vote",
                 PATIENCE,
                 () -> Await.unless(cluster.awaitLeader(PATIENCE).number("voters") == 7, "some do not"));
-        startEverything();
+        sites.startAllUntilReady();
         timeline = sites.status("west-relay-1").text("timeline");
         sites.kill(WEST);
         awaitVenueAt(EAST);
         assertThatNobodyHasLostAnything();
-    }
-
-    /** A sequencer that a promotion has superseded halts once. */
-    private void startEverything() {
-        Cluster cluster = sites.at(EAST).cluster();
-        cluster.awaitReady(
-                cluster.config().nodes(),
-                PATIENCE,
-                () -> List.of(EAST, WEST, NORTH).forEach(sites::start));
     }
 
     private void awaitVenueAt(String site) {

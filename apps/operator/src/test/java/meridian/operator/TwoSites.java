@@ -22,6 +22,7 @@ import meridian.operator.venue.Passwords;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.Setting;
 import meridian.platform.admin.AdminClient;
 import meridian.platform.config.ClusterId;
 import meridian.platform.config.ClusterLayout;
@@ -150,9 +151,11 @@ final class TwoSites implements AutoCloseable {
     }
 
     private static ClusterConfig seenFrom(String site, List<String> places, ClusterConfig plan, Path directory) {
+        NodeConfig arbiter = plan.nodes(plan.get(Setting.MAX_LOSS_MS) == 0 ? NodeRole.SEQUENCER : NodeRole.RELAY)
+                .get(0);
         return plan.withNodes(places.stream()
                 .flatMap(each -> plan.nodes().stream()
-                        .limit(each.equals(NORTH) ? 1 : Long.MAX_VALUE)
+                        .filter(node -> !each.equals(NORTH) || node.equals(arbiter))
                         .map(node -> place(node, each, site, directory)))
                 .toList());
     }
@@ -194,6 +197,15 @@ final class TwoSites implements AutoCloseable {
     /** Meanwhile it starts again whatever stops, as a service manager would. */
     void startUntilReady(String site) {
         at(site).cluster().awaitReady(nodesOf(site), PATIENCE, () -> start(site));
+    }
+
+    /** The same for all places at once, since a venue with an arbiter is founded only with all of them. */
+    void startAllUntilReady() {
+        at(EAST).cluster()
+                .awaitReady(
+                        at(EAST).config().nodes(),
+                        PATIENCE,
+                        () -> sites.keySet().forEach(this::start));
     }
 
     void stop(String site) {

@@ -50,8 +50,13 @@ public record ClusterConfig(
         return places.size() <= 2
                 ? places
                 : places.stream()
-                        .filter(place -> !site(place).nodes.stream().allMatch(node -> node.has(NodeRole.SEQUENCER)))
+                        .filter(place -> !site(place).hasOnly(NodeRole.SEQUENCER)
+                                && !site(place).hasOnly(NodeRole.RELAY))
                         .toList();
+    }
+
+    private boolean hasOnly(NodeRole role) {
+        return nodes.stream().allMatch(node -> node.has(role));
     }
 
     /** The sites, and the arbiter's. */
@@ -59,9 +64,9 @@ public record ClusterConfig(
         return nodes.stream().map(NodeConfig::site).distinct().toList();
     }
 
-    /** Whether a third place, which has only sequencers, votes with both sites. */
+    /** Whether a third place, which has only sequencers, votes with both sites. Under {@code max_loss_ms} it has only relays. */
     public boolean hasArbiter() {
-        return sites().size() < places().size();
+        return nodes(NodeRole.SEQUENCER).stream().anyMatch(this::isArbiter);
     }
 
     public boolean isArbiter(NodeConfig node) {

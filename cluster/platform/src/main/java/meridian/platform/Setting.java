@@ -11,6 +11,13 @@ public enum Setting {
     ELECTION_TIMEOUT_MS(200, 50, 60_000, "A leader that is silent for this long is replaced"),
     ENTRY_INTERVAL_US(
             0, 0, 10_000, "The least time between Raft entries; 0 is none under a light load, and up to 2,000 at peak"),
+    // Spares each order the round trip to another place. It is off because the loss of the trading site then loses
+    // confirmed orders, and needs an operator. Set it only if no third place can be near that site (journal/911).
+    MAX_LOSS_MS(
+            0,
+            0,
+            3_600_000,
+            "With two sites, orders wait for neither other place, and a promotion may lose this much trading"),
 
     // Stream
     SEGMENT_MB(64, 1, 1024, "The size of one stream file"),

@@ -51,7 +51,7 @@ public final class ZoneWarnings {
 
     private static Stream<String> ofPlaces(ClusterConfig cluster, List<NodeStatus> statuses) {
         if (!cluster.hasArbiter()) {
-            return cluster.hasStandby()
+            return cluster.hasStandby() && cluster.get(Setting.MAX_LOSS_MS) == 0
                     ? Stream.of(
                             "Warning: the two sites have no arbiter, so losing one would need an operator and lose the last orders. See docs/standby.md.")
                     : Stream.empty();

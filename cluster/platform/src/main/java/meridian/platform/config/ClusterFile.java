@@ -40,7 +40,7 @@ public final class ClusterFile {
             throw top.refusal("operator_credential", "is not hex; 'meridian credential' makes one");
         }
         Path base = file.toAbsolutePath().getParent();
-        return new ClusterConfig(
+        ClusterConfig cluster = new ClusterConfig(
                 top.text("name", "production"),
                 credential,
                 readNodes(top, base),
@@ -50,6 +50,8 @@ public final class ClusterFile {
                                 new Keys(base.resolve(top.path("keys", "keys")).normalize()))
                         : Optional.empty(),
                 readId(top));
+        SiteRules.check(top, cluster);
+        return cluster;
     }
 
     private static long readId(TomlTable top) {
@@ -95,7 +97,6 @@ public final class ClusterFile {
             throw top.refusal(
                     "node", "has gateway replicas but no front end with the role orders, so nobody could trade");
         }
-        SiteRules.check(top, nodes);
         return List.copyOf(nodes);
     }
 

@@ -115,7 +115,8 @@ public final class ClusterLayout {
         if (twoSites) {
             addGroups(nodes, "east", LOOPBACK);
             addGroups(nodes, "west", "127.0.0.2");
-            add(nodes, "arbiter", Set.of(NodeRole.SEQUENCER), "north", "127.0.0.3");
+            boolean votes = settings.getOrDefault(Setting.MAX_LOSS_MS, 0L) == 0;
+            add(nodes, "arbiter", Set.of(votes ? NodeRole.SEQUENCER : NodeRole.RELAY), "north", "127.0.0.3");
         } else {
             addGroups(nodes, "", LOOPBACK);
         }

@@ -1,20 +1,20 @@
 package meridian.platform.config;
 
 import java.util.List;
-import java.util.Map;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.Setting;
 
 /** Refuses a cluster file whose standby site could not take the venue over, or whose arbiter could decide nothing. */
 final class SiteRules {
     private static final int MOST_SITES = 2;
     private static final int FEWEST_VOTES = 3;
+    private static final int LEAST_LOSS_MILLIS = 500;
 
     private SiteRules() {}
 
-    static void check(TomlTable top, List<NodeConfig> nodes) {
-        ClusterConfig cluster = new ClusterConfig("", "", nodes, Map.of());
+    static void check(TomlTable top, ClusterConfig cluster) {
         List<String> places = cluster.places();
         if (places.size() > MOST_SITES + 1
                 || (places.size() > MOST_SITES && cluster.sites().size() != MOST_SITES)) {
@@ -24,10 +24,29 @@ final class SiteRules {
                             + ", but there can be only two, and a third for the arbiter, which has nothing but sequencers");
         }
         if (cluster.hasStandby()) {
-            cluster.sites().forEach(site -> requireRoles(top, site, nodes));
+            cluster.sites().forEach(site -> requireRoles(top, site, cluster.nodes()));
         }
+        checkLossBound(top, cluster);
         if (cluster.hasArbiter()) {
             places.forEach(place -> refuseAMajorityAt(top, place, cluster));
+        }
+    }
+
+    /** The arbiter either votes, or follows the stream without a vote. */
+    private static void checkLossBound(TomlTable top, ClusterConfig cluster) {
+        long millis = cluster.get(Setting.MAX_LOSS_MS);
+        boolean arbiterIsARelay = cluster.nodes(NodeRole.RELAY).stream().anyMatch(cluster::isArbiter);
+        if (millis > 0 && !arbiterIsARelay) {
+            throw top.refusal(
+                    "settings", "has max_loss_ms, which needs two sites and a third that has nothing but relays");
+        } else if (millis == 0 && arbiterIsARelay) {
+            throw top.refusal(
+                    "node",
+                    "has a site with nothing but relays. Give the arbiter the role sequencer, or set max_loss_ms");
+        } else if (millis > 0 && millis < LEAST_LOSS_MILLIS) {
+            throw top.refusal(
+                    "settings",
+                    "has a max_loss_ms under " + LEAST_LOSS_MILLIS + ", which would keep interrupting the trading");
         }
     }
 

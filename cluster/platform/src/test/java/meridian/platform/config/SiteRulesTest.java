@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.Setting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +91,20 @@ class SiteRulesTest {
 
         assertThatThrownBy(() -> writtenAndRead(even.withNodes(nodes)))
                 .hasMessageContaining("has 5 of its 9 sequencers at the site east");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "north-sequencer-1, 1000, a third that has nothing but relays",
+        "north-relay-1, 0, 'the role sequencer, or set max_loss_ms'",
+        "north-relay-1, 499, under 500"
+    })
+    void theArbiterIsARelayExactlyIfALossIsAllowed(String atNorth, long millis, String message) {
+        List<NodeConfig> nodes =
+                withOnly(atNorth, withSites("east", "west", "north")).nodes();
+        ClusterConfig cluster = new ClusterConfig("far", "", nodes, Map.of(Setting.MAX_LOSS_MS, millis));
+
+        assertThatThrownBy(() -> writtenAndRead(cluster)).hasMessageContaining(message);
     }
 
     private static ClusterConfig withOnly(String atNorth, ClusterConfig cluster) {

@@ -18,6 +18,7 @@ import meridian.sequencer.raft.RatisServer;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
+import meridian.sequencer.standby.LossBound;
 
 /** The leader's part: the log as its intake sees it, and passing the lead to a peer, by order or for its own reasons. */
 public final class Leadership implements ReplicatedLog {
@@ -42,12 +43,14 @@ public final class Leadership implements ReplicatedLog {
     private final Continuity continuity;
     private final MemberChanges members;
     private final VenueSite site;
+    private final LossBound lossBound;
     private final Enrolment enrolment;
     private final AtomicBoolean passingOn = new AtomicBoolean();
     private final Complaints complaints = new Complaints();
     private final AtomicBoolean handingOver = new AtomicBoolean();
 
     private long appendedIndex = REFUSED;
+    private volatile long appendedTerm = NOT_LEADING;
     private long flushedIndex;
     private int slowDiskScore;
     private long steppedAsideNanos;
@@ -61,7 +64,9 @@ public final class Leadership implements ReplicatedLog {
             LinkWatch links,
             PartialCut cut,
             Continuity continuity,
-            VenueClock venueClock) {
+            VenueClock venueClock,
+            LossBound lossBound) {
+        this.lossBound = lossBound;
         this.continuity = continuity;
         this.venueClock = venueClock;
         this.node = node;
@@ -86,10 +91,16 @@ public final class Leadership implements ReplicatedLog {
                         && term >= guard.floorTerm()
                         && venueClock.isSet()
                         && !site.isAway()
+                        && !isTooFarAhead(term)
                         && continuity.hasDecided(term)
                         && !peers.forks().mayOutnumberIt()
                 ? term
                 : NOT_LEADING;
+    }
+
+    /** A term's first entry holds no order, and the relays may take nothing until they have seen it. */
+    boolean isTooFarAhead(long term) {
+        return appendedTerm == term && !lossBound.allowsInputIn(term);
     }
 
     @Override
@@ -101,6 +112,7 @@ public final class Leadership implements ReplicatedLog {
     public long append(long term, byte[] entry) {
         RatisServer ratis = raft.server();
         appendedIndex = ratis == null ? REFUSED : ratis.propose(term, entry, handingOver);
+        appendedTerm = appendedIndex == REFUSED ? appendedTerm : term;
         return appendedIndex;
     }
 

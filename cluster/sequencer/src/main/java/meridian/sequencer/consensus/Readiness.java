@@ -105,6 +105,9 @@ public final class Readiness {
         if (!guard.isTrusted() || leadership.leadingTerm() != ReplicatedLog.NOT_LEADING) {
             return guard.whyNotTrusted();
         }
+        if (ratis.leads() && leadership.isTooFarAhead(ratis.term())) {
+            return Optional.of("it takes no input, since no relay at another site is within max_loss_ms of it");
+        }
         if (leader.isEmpty() || watch.isLeaderless()) {
             return Optional.of("there is no leader");
         }

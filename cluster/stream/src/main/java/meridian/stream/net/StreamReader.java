@@ -84,7 +84,8 @@ public final class StreamReader implements Duty {
 
     /** Every other keeper of the stream: its site's relays and sequencers, and with an arbiter then the other sequencers. */
     public static List<InetSocketAddress> sourcesFor(Node node) {
-        ClusterConfig voting = node.cluster().hasArbiter() ? node.cluster() : node.site();
+        ClusterConfig cluster = node.cluster();
+        ClusterConfig voting = cluster.hasArbiter() || cluster.isArbiter(node.config()) ? cluster : node.site();
         return Stream.of(
                         node.site().nodes(NodeRole.RELAY),
                         node.site().nodes(NodeRole.SEQUENCER),

@@ -1,5 +1,6 @@
 package meridian.stream.relay;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -81,7 +82,8 @@ final class Upstream implements Standing, AutoCloseable {
                 isRoot && node.cluster().hasStandby() && !node.cluster().hasArbiter()
                         ? feederOf(
                                 network,
-                                place.acrossSites(node.config(), node.cluster().nodes(NodeRole.RELAY)).stream())
+                                place.acrossSites(node.config(), node.cluster().nodes(NodeRole.RELAY)).stream()
+                                        .sorted(Comparator.comparing(node.cluster()::isArbiter)))
                         : withinSite;
         this.relays = withinSite;
         this.usualRelays = place.upstream().size();

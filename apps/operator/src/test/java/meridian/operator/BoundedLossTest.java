@@ -1,0 +1,94 @@
+package meridian.operator;
+
+import static meridian.operator.TwoSites.EAST;
+import static meridian.operator.TwoSites.NORTH;
+import static meridian.operator.TwoSites.PATIENCE;
+import static meridian.operator.TwoSites.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import meridian.client.Response;
+import meridian.operator.cluster.Await;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.local.Launch;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.config.ClusterLayout;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two sites under {@code max_loss_ms}, with a relay at a third place, as real processes. */
+class BoundedLossTest {
+    private static final Duration BOUND = Duration.ofSeconds(2);
+
+    @Test
+    void aSiteThatIsCutOffStopsWithinTheBoundAndAPromotionLosesNoMore(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+        ClusterLayout layout = TwoSites.smallLayout(directory).set(Setting.MAX_LOSS_MS, BOUND.toMillis());
+        Launch launch = Launch.supervised().withFlags("-XX:TieredStopAtLevel=1");
+        try (TwoSites sites = new TwoSites(layout, Duration.ofMillis(2), launch, true)) {
+            sites.startAllUntilReady();
+            sites.openAtEast();
+            try (RecordedTraders traders = new RecordedTraders(sites.at(EAST), 1)) {
+                sites.sharePasswords();
+                var unused = traders.trade(100);
+
+                sites.link.cut();
+                awaitAcceptedOverLongerThanTheBound(traders);
+                sites.linkToNorth(EAST).cut();
+                awaitEastToStop(sites);
+                sites.linkToNorth(EAST).mend();
+                awaitAcceptedOverLongerThanTheBound(traders);
+                sites.linkToNorth(EAST).cut();
+                awaitEastToStop(sites);
+                sites.promote(WEST);
+
+                long lastKept = sites.at(WEST).cluster().awaitLeader(PATIENCE).number("promoted_after");
+                assertThat(spanOfAcceptedAfter(lastKept, traders)).isPositive().isLessThanOrEqualTo(BOUND);
+                assertThat(sites.status(NORTH + "-relay-1").text("timeline"))
+                        .isEqualTo(sites.status("west-relay-1").text("timeline"));
+            }
+        }
+    }
+
+    private static void awaitEastToStop(TwoSites sites) {
+        Cluster cluster = sites.at(EAST).cluster();
+        Await.until(
+                "east to stop",
+                PATIENCE,
+                () -> Await.unless(
+                        cluster.statuses(cluster.config().site(EAST).nodes(NodeRole.SEQUENCER)).stream()
+                                .anyMatch(status ->
+                                        status.whyNotReady().orElse("").contains("max_loss_ms")),
+                        "it takes input"));
+    }
+
+    private static void awaitAcceptedOverLongerThanTheBound(RecordedTraders traders) {
+        long newest =
+                accepted(traders).stream().mapToLong(Response::sequence).max().orElse(0);
+        Await.until(
+                "trading",
+                PATIENCE,
+                () -> Await.unless(
+                        spanOfAcceptedAfter(newest, traders).compareTo(BOUND.multipliedBy(2)) > 0, "it has stopped"));
+    }
+
+    private static Duration spanOfAcceptedAfter(long sequence, RecordedTraders traders) {
+        LongSummaryStatistics times = accepted(traders).stream()
+                .filter(order -> order.sequence() > sequence)
+                .mapToLong(Response::timeNanos)
+                .summaryStatistics();
+        return times.getCount() == 0 ? Duration.ZERO : Duration.ofNanos(times.getMax() - times.getMin());
+    }
+
+    private static List<Response> accepted(RecordedTraders traders) {
+        return traders.all.get(0).responses.stream()
+                .filter(Response.OrderAccepted.class::isInstance)
+                .toList();
+    }
+}
