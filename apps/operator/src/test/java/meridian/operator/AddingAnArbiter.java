@@ -73,6 +73,15 @@ class AddingAnArbiter {
                 startAll();
             });
             step("east was lost again", () -> lose(withArbiter.site("east").nodes(), "west"));
+            ClusterFile.write(twoSites.config(), twoSites.clusterFile());
+            step("the arbiter left the file", this::restartInTurn);
+            step("its vote was ended", () -> meridian("move east"));
+            assertThat(twoSites.cluster().awaitLeader(PATIENCE).number("voters"))
+                    .isEqualTo(3);
+            ClusterFile.write(withArbiter, twoSites.clusterFile());
+            threePlaces.process("arbiter").stop();
+            step("it was back in the file", this::restartInTurn);
+            step("it joined again", this::startTheArbiter);
             trading.cancel(false);
             expectEveryOutcomeOnce();
 

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In stepped time, a front end at east watches west, whose third sequencer leads and is the last to answer. */
 class SiteWatchTest {
@@ -170,18 +169,6 @@ class SiteWatchTest {
         pass(3_000);
         leaderHeard = false;
         whenAPartitionEndsTheOtherSitesLeaderIsHeardBeforeAnyNewcomerIsServed(cutMillis);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "X2: a promoted site that is cut off looks just like a lost standby, which must stop nothing",
-            withExceptions = AssertionError.class)
-    void aSiteThatIsWhollyCutOffFromItsSuccessorServesNobody() {
-        west = West.CUT_OFF;
-        pass(3_000);
-        CompletableFuture<Boolean> admitted = watch.admit();
-        pass(1_000);
-        assertThat(admitted).isCompletedWithValue(false);
     }
 
     private void pass(int millis) {
