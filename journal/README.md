@@ -423,6 +423,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 ## Release 0.6.0
 
 - [851](851-removing-the-unsafe-ways.md) Unsafe ways are removed, and doubt is not called a loss
+- [910](910-the-arbiter-is-a-voter.md) The arbiter is a voter, and there is no lease
+- [911](911-a-bounded-loss.md) A bounded loss for sites that are far apart
 - [940](940-key-identifiers-without-a-new-authority.md) Key identifiers without a new authority
 - [941](941-starting-a-key-update.md) Starting a KeyUpdate
 - [942](942-what-the-banner-knows.md) What the console's banner knows
@@ -483,7 +485,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [RC7](bugs/RC7-a-resend-after-two-minutes-filled-again.md) A resend after two minutes was filled again
 - [TC4](bugs/TC4-recovery-went-on-across-lost-history.md) Recovery went on across lost history
 - [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
-- [X2](bugs/X2-an-old-site-served-clients-within-reach-of-the-new.md) An old site served clients although it could reach the promoted one
 - [X3](bugs/X3-old-disks-passed-for-a-restart.md) Old disks passed for a harmless restart
 - [X21](bugs/X21-stalls-of-25-seconds.md) The venue twice stalled for about 25 s on a starved machine
 - [X24](bugs/X24-a-poisoned-record-needs-witnesses-that-threw.md) A poisoned record could not be rejected if most witnesses died before they threw
@@ -989,6 +990,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X11](bugs/X11-a-client-without-a-timeline-is-told-of-a-loss.md) A client that names no timeline is told of a loss that it has not had
 - [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
 - [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
+- [X2](bugs/X2-an-old-site-served-clients-within-reach-of-the-new.md) An old site served clients although it could reach the promoted one
 - [X7](bugs/X7-a-forced-undo-reuses-numbers.md) A forced undo of a migration gives up records and reuses their numbers
 - [PC8](bugs/PC8-strict-clients-refused-the-certificates.md) Strict TLS clients refused the venue's certificates
 - [PC13](bugs/PC13-a-pasted-certificate-was-refused.md) A pasted certificate was refused, and other ordinary input was misread

@@ -1,6 +1,6 @@
 # X2: An old site served clients although it could reach the promoted one
 
-Status: partly fixed. A site that is wholly cut off still confirms orders, and no fix for that can exist.
+Status: fixed, by a third place. A venue that goes without one keeps the limit that is proved below, and `meridian status` warns of it.
 
 Found by: the outsider's `promotion-2` ([471](../471-checking-cluster-version-4-from-outside.md)).
 
@@ -18,6 +18,8 @@ Every front end now listens for leaders at both sites. It halts when the other s
 Once the other site has been out of reach for 2 s, it holds each new connection until an attempt to reach that site, begun after the client came, has failed. No promotion fits into a shorter partition.
 A lease from the other site would have covered open connections too, but then a lost standby would stop the venue. Asking before each acknowledgement would make every order wait for the link.
 
+That left a site that is wholly cut off. Since 0.6.0 [an arbiter votes with both sites](../910-the-arbiter-is-a-voter.md), so such a site has no majority and confirms nothing. Under [`max_loss_ms`](../911-a-bounded-loss.md) it stops within that time.
+
 ### The first fix slowed the venue
 
 It held connections whenever the other site had not spoken for 500 ms, for up to 300 ms each, and closed any that had waited 500 ms. So lost packets, a frozen standby or a pause of the watching thread delayed clients or turned them away.
@@ -29,7 +31,7 @@ It held connections whenever the other site had not spoken for 500 ms, for up to
 | An attempt failed after 200 ms | It fails after one and a half measured round trips and 10 ms, or 200 ms if that is less or nothing has been measured |
 | Whoever had waited 500 ms was closed | They are served, unless a partition has ended within the last second and the other site has yet to speak |
 
-## Why no fix can do more
+## Why two sites alone can do no more
 
 Take two runs in which the link between the sites goes dead. In one the standby has burnt down, and in the other it has been promoted. The old site receives exactly the same in both, so it does the same.
 The promise that a standby never stops the venue makes it confirm orders in the first, and so it confirms them in the second. Only a third place that both sites must ask could tell the runs apart, and the operator who passes `--old-site-is-stopped` is that place.
@@ -39,7 +41,8 @@ The same holds for the moment at which the link returns, until a packet has cros
 ## Test
 
 `SiteWatchTest`, `SupersededFrontEndTest`, and the outsider's `promotion` and `promotion-2`, which open the old site to both at once.
-`SiteWatchTest.aSiteThatIsWhollyCutOffFromItsSuccessorServesNobody` is expected to fail.
+`ArbiterTest.aSiteThatIsWhollyCutOffConfirmsNothingWhileTheOtherTrades`, `BoundedLossTest`, and the outsider's `arbiter`, in which clients go on reaching a site that is cut off.
+The first replaces a test that was expected to fail, which asked the same of two sites alone.
 
 ## Cost
 
