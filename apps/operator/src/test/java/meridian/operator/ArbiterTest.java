@@ -133,14 +133,30 @@ class ArbiterTest {
 
     @Test
     @Order(4)
-    void afterTwoPlacesAreLostAnOperatorPromotesTheThirdAndTheOthersVoteAgainWhenTheyReturn() {
+    void theLeadLeavesASiteThatHasItsSequencersButCannotTrade() {
+        sites.at(WEST).process("west-relay-1").kill();
+
+        awaitVenueAt(EAST);
+
+        sites.startAllUntilReady();
+        assertThatNobodyHasLostAnything();
+    }
+
+    @Test
+    @Order(5)
+    void aPromotionWithoutAMajorityKeepsWhatTheArbiterHasAndAllVoteAgainWhenTheyReturn() {
+        sites.link.cut();
+        sites.succeed(EAST, "deposit 11 88 USD --reference only-at-the-arbiter");
+        awaitTrading();
+        sites.at(WEST).process("west-sequencer-3").kill();
         sites.kill(EAST);
-        sites.kill(NORTH);
+        sites.link.mend();
+        traders.close();
         Cluster cluster = sites.at(WEST).cluster();
-        Await.until("the leader to step down", PATIENCE, () -> cluster.leader().map(NodeStatus::name));
 
         sites.promote(WEST);
         sites.succeed(WEST, "resume --all");
+        assertThat(sites.succeed(WEST, "reference only-at-the-arbiter")).contains("88");
 
         sites.startAllUntilReady();
         assertThat(cluster.awaitLeader(PATIENCE).texts("members")).contains(ARBITER);
@@ -149,10 +165,9 @@ class ArbiterTest {
                 PATIENCE,
                 () -> Await.unless(cluster.awaitLeader(PATIENCE).number("voters") == 7, "some do not"));
         sites.startAllUntilReady();
-        timeline = sites.status("west-relay-1").text("timeline");
         sites.kill(WEST);
-        awaitVenueAt(EAST);
-        assertThatNobodyHasLostAnything();
+        assertThat(Shell.succeedInTime(sites.at(EAST).directory(), "order buy 0.001 BTC-USD"))
+                .contains("accepted");
     }
 
     private void awaitVenueAt(String site) {

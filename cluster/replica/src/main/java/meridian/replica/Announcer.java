@@ -80,6 +80,10 @@ final class Announcer {
         send(genesis.encodedLength());
     }
 
+    void onStreamFollowed(long nowNanos) {
+        ingress.onStreamFollowed(nowNanos);
+    }
+
     void proposeWitnesses(List<NodeConfig> witnesses, long nowNanos) {
         if (!mayPropose(nowNanos)) {
             return;

@@ -108,7 +108,7 @@ final class Supervision {
                         follower.summary().lastOwnProceed())) {
             parts.announcer.proceed();
         }
-        witnessMove.poll(follower.certifier().witnesses(), agreement.progress(), nowNanos);
+        witnessMove.poll(follower, agreement.progress(), nowNanos);
         lookForTwin();
         finalVersion.poll(follower);
         decideWhetherLive(nowNanos, warm);

@@ -7,31 +7,37 @@ import meridian.platform.NodeRole;
 
 /**
  * Brings the witnesses to the site that has the lead. With an arbiter the lead crosses with no operator, and the witnesses that it leaves
- * may have been lost with their site.
+ * may have been lost with their site. It also tells the sequencers that this replica is at work, so that the lead stays only at such a site.
  */
 final class WitnessMove {
-    /** A replica that is replaying knows only the witnesses of the past, and one that has halted could not certify. */
+    /** A replica that is replaying knows only the witnesses of the past. */
     private static final long MOST_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final Node node;
     private final Announcer announcer;
-    private final boolean proposes;
+    private final boolean hasArbiter;
+    private long applied;
     private int[] judged;
     private boolean areElsewhere;
 
     WitnessMove(Node node, Announcer announcer) {
         this.node = node;
         this.announcer = announcer;
-        proposes = node.cluster().hasArbiter() && node.config().has(NodeRole.MATCHING);
+        hasArbiter = node.cluster().hasArbiter();
     }
 
-    void poll(int[] witnesses, Progress progress, long nowNanos) {
-        if (proposes
+    /** A replica whose relays are down knows of no later record, and so seems level with the head. Only a new record shows more. */
+    void poll(Follower follower, Progress progress, long nowNanos) {
+        if (!hasArbiter || !progress.reachedHead() || follower.applied() == applied) {
+            return;
+        }
+        applied = follower.applied();
+        announcer.onStreamFollowed(nowNanos);
+        if (node.config().has(NodeRole.MATCHING)
                 && !node.standsBy()
                 && node.finalVersion() >= ClusterConfig.ARBITER_VERSION
-                && progress.reachedHead()
                 && progress.laggingNanos(nowNanos) < MOST_LAG_NANOS
-                && areElsewhere(witnesses)) {
+                && areElsewhere(follower.certifier().witnesses())) {
             announcer.proposeWitnesses(node.site().firstWitnesses(), nowNanos);
         }
     }

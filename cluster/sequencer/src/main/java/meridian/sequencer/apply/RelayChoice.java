@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
@@ -41,7 +42,7 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
             BiPredicate<NodeConfig, HistoryEnd> givenUp,
             Map<String, HistoryEnd> sequencers)
             throws IOException {
-        Map<NodeConfig, Source> answers = ask(node, node.cluster());
+        Map<NodeConfig, Source> answers = ask(node, node.cluster().nodes(NodeRole.RELAY));
         for (NodeConfig relay : node.cluster().nodes(NodeRole.RELAY)) {
             if (answers.containsKey(relay) && lost.contains(relay)) {
                 throw new IOException(
@@ -78,7 +79,7 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
 
     /** Blocks. Of this site's relays that answer, the one that has the most. */
     public static RelayChoice furthest(Node node) throws IOException {
-        Map<NodeConfig, Source> answers = ask(node, node.site());
+        Map<NodeConfig, Source> answers = ask(node, node.site().nodes(NodeRole.RELAY));
         NodeConfig chosen = answers.keySet().stream()
                 .max(Comparator.comparingLong(relay -> answers.get(relay).lastSequence()))
                 .orElseThrow(() -> new IOException("no relay of its site answers"));
@@ -86,6 +87,36 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
         answers.forEach((relay, answer) -> ends.put(relay.name(), answer.end()));
         requireNoFork(chosen, ends);
         return new RelayChoice(chosen, answers.get(chosen).lastSequence());
+    }
+
+    /**
+     * Blocks. The same, unless the arbiter or a sequencer that votes with it has more of that history. An order may have been confirmed on
+     * their word, and never have reached this site's relays.
+     */
+    public static RelayChoice furthestKeeper(Node node) throws IOException {
+        ClusterConfig cluster = node.cluster();
+        RelayChoice relay = furthest(node);
+        List<NodeConfig> keepers = cluster.hasArbiter()
+                ? cluster.nodes(NodeRole.SEQUENCER)
+                : cluster.nodes().stream().filter(cluster::isArbiter).toList();
+        if (keepers.isEmpty()) {
+            return relay;
+        }
+        Map<NodeConfig, Source> answers = ask(
+                node, Stream.concat(Stream.of(relay.relay()), keepers.stream()).toList());
+        Source here = answers.get(relay.relay());
+        if (here == null) {
+            throw new IOException(relay.relay().name() + " has stopped answering");
+        }
+        return answers.entrySet().stream()
+                .filter(keeper -> keeper.getValue().end().includes(here.end())
+                        && keeper.getValue().timelines().promotions()
+                                == here.timelines().promotions())
+                .map(keeper ->
+                        new RelayChoice(keeper.getKey(), keeper.getValue().lastSequence()))
+                .max(Comparator.comparingLong(RelayChoice::lastSequence)
+                        .thenComparing(choice -> choice.relay().equals(relay.relay())))
+                .orElseThrow();
     }
 
     private static void requireNoFork(NodeConfig chosen, Map<String, HistoryEnd> ends) throws IOException {
@@ -100,12 +131,11 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
     }
 
     /** The sources are closed, and keep what they last heard. */
-    private static Map<NodeConfig, Source> ask(Node node, ClusterConfig among) {
+    private static Map<NodeConfig, Source> ask(Node node, List<NodeConfig> keepers) {
         Map<NodeConfig, Source> answers = new TreeMap<>(Comparator.comparingInt(NodeConfig::id));
         try (Network network = node.newNetwork()) {
             Map<NodeConfig, Source> awaited = new LinkedHashMap<>();
-            among.nodes(NodeRole.RELAY)
-                    .forEach(relay -> awaited.put(relay, new Source(node.clock(), network, relay.peerAddress())));
+            keepers.forEach(relay -> awaited.put(relay, new Source(node.clock(), network, relay.peerAddress())));
             long endNanos = node.clock().nanoTime() + PATIENCE_NANOS;
             while (!awaited.isEmpty() && node.clock().nanoTime() - endNanos < 0) {
                 network.poll(POLL_NANOS);

@@ -181,7 +181,7 @@ public final class Leadership implements ReplicatedLog {
     }
 
     private void passOn(RatisServer ratis, Report successor) {
-        String reason = site.isAway() ? "the venue is not at its site" : "its site has lost most of its sequencers";
+        String reason = site.isAway() ? "the venue is not at its site" : "its site cannot trade, and the other could";
         if (ratis.readyLeaderTerm() != NOT_LEADING && passingOn.compareAndSet(false, true)) {
             node.background().execute(() -> {
                 try {

@@ -12,15 +12,19 @@ import meridian.sequencer.rejoin.Report.Flag;
 /**
  * Decides which site a leader may take input at, when both sites and an arbiter vote. Any voter with the best log can win an election,
  * but a change of site costs every client its connection. So one that wins away from the venue's site hands the lead back, unless most
- * of that site's sequencers are gone. The arbiter always hands it on. Safety depends on none of this: see {@code docs/models/arbiter.pml}.
+ * of that site's sequencers are gone. The arbiter always hands it on, and so does a leader whose site cannot trade while the other could.
+ * Safety depends on none of this: see {@code docs/models/arbiter.pml}.
  * The consensus thread reviews; any thread may ask {@link #isAway}.
  */
 final class VenueSite {
     /** How long the lead is offered to one site before the other has its turn. A site that answers may still be unable to win. */
     static final long TURN_NANOS = 2_000_000_000L;
 
-    /** About two seconds, of which a pause of this member's own is no part. */
+    /** Two seconds, or six in an idle venue, of which a pause of this member's own is no part. */
     static final int CRIPPLED_SURVEYS = 80;
+
+    /** The nodes of the two sites do not start in step, which is no reason to move. */
+    static final int STARTING_SURVEYS = 10 * CRIPPLED_SURVEYS;
 
     private final ClusterConfig cluster;
     private final NodeConfig self;
@@ -31,6 +35,7 @@ final class VenueSite {
     /** Until it has heard better, a member that has just started takes the first site for the venue, but does not say so. */
     private volatile boolean isKnown;
 
+    private boolean hasBeenAble;
     private boolean offering;
     private long offeredNanos;
     private int crippledSurveys;
@@ -59,6 +64,7 @@ final class VenueSite {
         if (!hasArbiter) {
             return Optional.empty();
         }
+        hasBeenAble |= own.is(Flag.SITE_COULD_TRADE);
         if (!isKnown) {
             inTouch.stream()
                     .filter(peer -> !peer.is(Flag.AWAY_FROM_VENUE))
@@ -72,12 +78,12 @@ final class VenueSite {
                     .forEach(leader -> settleAt(siteOf(leader)));
             return Optional.empty();
         }
-        List<String> able =
-                sites.stream().filter(site -> isAble(site, own, inTouch)).toList();
+        List<Report> everybody = Stream.concat(Stream.of(own), inTouch.stream()).toList();
         if (!isAway()) {
-            crippledSurveys = able.contains(venue) ? 0 : crippledSurveys + 1;
-            return able.stream().findFirst().filter(other -> crippledSurveys >= CRIPPLED_SURVEYS);
+            return otherSiteIfCrippled(everybody);
         }
+        List<String> able =
+                sites.stream().filter(site -> hasMostVoters(site, everybody)).toList();
         if (!offering) {
             offering = true;
             offeredNanos = nowNanos;
@@ -121,16 +127,31 @@ final class VenueSite {
         offering = false;
     }
 
-    /** A site that has lost most of its sequencers' machines has most likely lost its witnesses with them. */
-    private boolean isAble(String site, Report own, List<Report> inTouch) {
+    /** Only the other site's being better counts, since an election or a poisoned record stops the replicas of both. */
+    private Optional<String> otherSiteIfCrippled(List<Report> everybody) {
+        Optional<String> better = couldTrade(venue, everybody)
+                ? Optional.empty()
+                : sites.stream().filter(site -> couldTrade(site, everybody)).findFirst();
+        crippledSurveys = better.isPresent() ? crippledSurveys + 1 : 0;
+        return better.filter(site -> crippledSurveys >= (hasBeenAble ? CRIPPLED_SURVEYS : STARTING_SURVEYS));
+    }
+
+    private boolean couldTrade(String site, List<Report> everybody) {
+        return hasMostVoters(site, everybody)
+                && at(site, everybody).stream().anyMatch(report -> report.is(Flag.SITE_COULD_TRADE));
+    }
+
+    /** @param everybody this member's own report comes first */
+    private boolean hasMostVoters(String site, List<Report> everybody) {
         List<Integer> voters = cluster.site(site).nodes(NodeRole.SEQUENCER).stream()
                 .map(NodeConfig::id)
-                .filter(own.membership()::contains)
+                .filter(everybody.get(0).membership()::contains)
                 .toList();
-        long answering = Stream.concat(Stream.of(own), inTouch.stream())
-                .filter(report -> voters.contains(report.id()))
-                .count();
-        return 2 * answering > voters.size();
+        return 2
+                        * everybody.stream()
+                                .filter(report -> voters.contains(report.id()))
+                                .count()
+                > voters.size();
     }
 
     private String siteOf(Report peer) {

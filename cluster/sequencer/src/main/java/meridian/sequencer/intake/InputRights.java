@@ -87,6 +87,9 @@ public final class InputRights implements LinkHandler {
     /** Who reaches a sequencer decides where the lead goes. */
     private void onPresent(Link link, int claimedRoles) {
         int roles = node.member(link.peerId()).map(IngressFrames::rolesOf).orElse(0);
+        roles |= node.member(link.peerId()).filter(NodeConfig::isReplica).isPresent()
+                ? IngressFrames.FOLLOWS_THE_STREAM
+                : 0;
         messages.begin(new PresentEncoder(), checkedFrame, 0).roles(claimedRoles & roles);
         intake.onFrame(link, checkedFrame, 0, LinkMessages.HEADER_BYTES + PresentEncoder.BLOCK_LENGTH);
     }

@@ -80,6 +80,10 @@ final class Submitter {
         return (roles & 1 << role.ordinal()) != 0 && nowNanos - heardNanos < PRESENT_NANOS;
     }
 
+    boolean followsTheStream() {
+        return (roles & IngressFrames.FOLLOWS_THE_STREAM) != 0;
+    }
+
     void onStranded(long nowNanos) {
         if (!isComplaining(nowNanos)) {
             strandedSinceNanos = nowNanos;

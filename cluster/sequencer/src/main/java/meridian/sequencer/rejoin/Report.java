@@ -111,7 +111,9 @@ public record Report(
         /** It has passed over what a relay holds, because an operator has told it to go on without that relay. */
         RELAY_GIVEN_UP,
         /** The cluster has an arbiter, and the venue is at another site than this member's. It takes no input, even if it leads. */
-        AWAY_FROM_VENUE
+        AWAY_FROM_VENUE,
+        /** The cluster has an arbiter, and the front ends and replicas that reach this member from its own site could give outcomes. */
+        SITE_COULD_TRADE
     }
 
     public boolean is(Flag flag) {

@@ -222,7 +222,7 @@ public final class Standby {
                 && members.stream().allMatch(id -> node.site().node(id).isPresent())) {
             throw new IOException("by its log, its site is the venue already: see docs/runbooks/lost-quorum.md");
         }
-        HistoryEnd end = numbers.at(RelayChoice.furthest(node)).end();
+        HistoryEnd end = numbers.at(RelayChoice.furthestKeeper(node)).end();
         return new Promotion(
                 Timelines.NO_ID,
                 end.sequence(),
@@ -239,7 +239,7 @@ public final class Standby {
             throw new IOException("another promotion is under way here");
         }
         requireNoLeader();
-        RelayChoice end = new RelayChoice(RelayChoice.furthest(node).relay(), promotion.lastSequence());
+        RelayChoice end = new RelayChoice(RelayChoice.furthestKeeper(node).relay(), promotion.lastSequence());
         Checkpoint checkpoint = promotion.checkpoint(node.site(), numbers.at(end));
         if (raft.server() == null || raft.last().index() >= promotion.index()) {
             throw new IOException("its log has changed meanwhile");

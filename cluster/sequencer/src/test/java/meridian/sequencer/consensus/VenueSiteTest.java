@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
@@ -83,15 +84,29 @@ class VenueSiteTest {
     }
 
     @Test
-    void aLeaderThatHasLongBeenAloneAtItsSiteHandsOverToTheOther() {
+    void aLeaderHandsOverIfItsSiteHasLongLackedSequencersOrReplicasThatTheOtherHas() {
+        List<Report> ableWest = List.of(report(W1, Flag.SITE_COULD_TRADE), report(W2));
+        List<Report> withEast =
+                Stream.concat(ableWest.stream(), peers(E2).stream()).toList();
+        Report able = report(E1, Flag.LEADS, Flag.SITE_COULD_TRADE);
+
+        assertThat(surveysUntilHandover(of(E1), able, ableWest)).isEqualTo(VenueSite.CRIPPLED_SURVEYS);
+        assertThat(surveysUntilHandover(of(E1), leader(E1), withEast)).isEqualTo(VenueSite.STARTING_SURVEYS);
+
         VenueSite site = of(E1);
+        assertThat(surveysUntilHandover(site, able, withEast)).isZero();
+        assertThat(surveysUntilHandover(site, leader(E1), peers(E2, W1, W2))).isZero();
+        assertThat(surveysUntilHandover(site, leader(E1), withEast)).isEqualTo(VenueSite.CRIPPLED_SURVEYS);
+    }
 
-        for (int survey = 1; survey < VenueSite.CRIPPLED_SURVEYS; survey++) {
-            assertThat(site.review(leader(E1), peers(W1, W2, ARBITER), false, survey))
-                    .isEmpty();
+    /** 0 if it never comes. */
+    private static int surveysUntilHandover(VenueSite site, Report own, List<Report> peers) {
+        for (int survey = 1; survey <= 2 * VenueSite.STARTING_SURVEYS; survey++) {
+            if (site.review(own, peers, false, survey).equals(Optional.of("west"))) {
+                return survey;
+            }
         }
-
-        assertThat(site.review(leader(E1), peers(W1, W2, ARBITER), false, 100)).contains("west");
+        return 0;
     }
 
     @Test

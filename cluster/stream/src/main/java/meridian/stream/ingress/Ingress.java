@@ -34,6 +34,9 @@ public interface Ingress extends AutoCloseable {
     /** Tells the keepers of the stream that certified snapshots stand in for everything before this number. */
     void releaseHistoryBefore(long sequence);
 
+    /** For a replica that has applied a new record. The sequencers so know whether its site could trade. */
+    default void onStreamFollowed(long nowNanos) {}
+
     /** Sends what has been offered and does the upkeep. Call it in every duty cycle. */
     int poll(long nowNanos);
 

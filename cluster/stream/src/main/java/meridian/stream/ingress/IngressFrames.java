@@ -19,6 +19,9 @@ public final class IngressFrames {
     /** A submitter that hears no leader says so at least this often. */
     public static final long STRANDED_PERIOD_NANOS = 50_000_000;
 
+    /** Beside the bits of a submitter's roles: its node is a replica that has applied a new record within a second. */
+    public static final int FOLLOWS_THE_STREAM = 1 << 30;
+
     private IngressFrames() {}
 
     /** A bit for each of the node's roles, by ordinal. */

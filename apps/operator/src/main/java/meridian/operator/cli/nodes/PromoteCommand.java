@@ -80,7 +80,11 @@ public final class PromoteCommand extends ClusterCommand {
                     "nothing was done, because " + leader.get().name() + " still leads. 'meridian move " + siteName
                             + "' moves a venue that runs, and loses nothing");
         }
-        if (!confirmed) {
+        if (!confirmed && cluster.config().hasArbiter()) {
+            throw new OperatorException(
+                    "nothing was done. With an arbiter, the venue goes on by itself and loses nothing as soon as most of its sequencers run and reach each other."
+                            + " If too many are gone for good, make sure that the other site can take no order, and then add --old-site-is-stopped");
+        } else if (!confirmed) {
             throw new OperatorException(
                     "nothing was done. " + siteName + " has the records up to " + Collections.max(relayEnds())
                             + ". Make sure that the other site can take no order, even if it is only cut off from here, and then add --old-site-is-stopped");
