@@ -60,6 +60,7 @@ public abstract class ReplicaConnection implements Duty {
     private boolean hurried;
 
     private boolean hasSaidUnavailable;
+    private boolean scoutHeardOfRecovery;
     private boolean opened;
     private boolean loggedIn;
     private boolean closed;
@@ -223,6 +224,7 @@ public abstract class ReplicaConnection implements Duty {
 
     /** @param notice {@code available} or {@code unavailable} */
     final void onSupply(Notice notice) {
+        scoutHeardOfRecovery = false;
         unavailable = notice.code() == Notice.Code.UNAVAILABLE ? notice : null;
         if (unavailable != null) {
             hasSaidUnavailable = true;
@@ -271,6 +273,12 @@ public abstract class ReplicaConnection implements Duty {
         long silentNanos = cycleAtNanos - heardAtNanos;
         boolean silent = silentNanos > patienceNanos() + (available ? 0 : OrderEntry.PATIENCE_NANOS / 2);
         if (!silent && !(available && unavailable != null)) {
+            return false;
+        }
+        // If its own front end has recovered, the scout may hear so first. A login that is given up may not be had
+        // again.
+        if (!silent && other.equals(replica) && !scoutHeardOfRecovery) {
+            scoutHeardOfRecovery = true;
             return false;
         }
         String reason = silent ? SILENT : unavailable.text();
