@@ -14,6 +14,8 @@ for (const trader of [pager, resender]) await place(trader, SPOT, 'buy', 0.001, 
 await meridian('kill every disk');
 await meridian('restore --from PLACE');
 await meridian('up');
+await meridian('confirm-access --changes-are-repeated');
+await meridian('resume --all');
 
 async function pagingLeavesTheNoticeForTheFirstOrder() {
   assert.deepEqual(await patiently(() => pager.fetchMyTrades(SPOT, 1, undefined, { paginate: true })).catch((failure) => (LOSS.test(failure) ? [] : failure)), []);

@@ -39,6 +39,8 @@ const lostCursors = await cursors(trader);
 await meridian('kill every disk');
 const end = Number(/records 1 to (\d+)/.exec(await meridian('restore --from PLACE'))[1]);
 await meridian('up');
+await meridian('confirm-access --changes-are-repeated');
+await meridian('resume --all');
 
 // Each key is told once in its requests and once in its streams, at either server. A new key has lost nothing.
 await assert.rejects(patiently(() => bid(trader, 'refused')), isLoss);

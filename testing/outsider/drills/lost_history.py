@@ -43,6 +43,9 @@ def main(venue: Venue, only_sequencers: bool) -> None:
         shutil.copytree(venue.work / "backup" / directory.relative_to(venue.directory), directory, symlinks=True)
     if only_sequencers:
         give_up_records(venue)
+    venue.up()
+    venue("confirm-access", "--changes-are-repeated")
+    venue("resume", "--all")
     venue.up("--traders")
     time.sleep(3 * (lost - restarted))
     away.send_signal(signal.SIGCONT)

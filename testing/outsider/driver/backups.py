@@ -13,6 +13,7 @@ import subprocess
 from typing import Any
 
 from acts import act, others
+from operations import reopen_after_a_loss
 
 from cluster import Stuck
 
@@ -107,6 +108,13 @@ def backed_up_through_faults(trial: Any, cluster: Any, network: Any) -> None:
 
 def lose_everything_and_restore(trial: Any, cluster: Any, once_more: bool) -> None:
     backup = backup_of(trial)
+    with trial.window("held"):
+        restore_everything(trial, cluster, backup, once_more)
+        reopen_after_a_loss(trial)
+    backup.start()
+
+
+def restore_everything(trial: Any, cluster: Any, backup: Backup, once_more: bool) -> None:
     with trial.outage():
         cluster.kill(cluster("orders"))
         trial.hold(5)  # Subscribers hear of the orders that this cancels.
@@ -126,7 +134,6 @@ def lose_everything_and_restore(trial: Any, cluster: Any, once_more: bool) -> No
         last = re.findall(r"records \d+ to (\d+)", backup.command("restore", "--verify", "--from"))[0]
         for nodes in cluster("sequencer"), others(cluster, cluster("sequencer")):
             backup.command("restore", "--nodes", ",".join(map(str, nodes)), "--sequence", last, "--from")
-    backup.start()
 
 
 @act("backups")

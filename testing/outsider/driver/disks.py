@@ -8,7 +8,7 @@ from urllib.error import HTTPError
 
 from acts import a_server, act, log_time, machine_of, run_wild
 from cluster import OPERATOR, await_that
-from operations import command, insist
+from operations import command, insist, reopen_after_a_loss
 
 # Lost disks
 
@@ -72,7 +72,7 @@ def leave_one_witness(trial, cluster, with_its_snapshots):
     def asks():
         return "waiting for an operator" in str(survivor.status().get("not_ready"))
 
-    with trial.window("outage"), trial.window("deaf"):
+    with trial.window("held"), trial.window("outage"), trial.window("deaf"):
         cluster.kill(lost)
         for node in lost:
             node.wipe()
@@ -147,6 +147,7 @@ def lose_quorum(trial, cluster, lost):
 
         await_that("the sequencers to go on", leaderless)
         trial.recover(cluster.mend())
+        reopen_after_a_loss(trial)
     await_that("the operator's actions to be in the sequence", unrecorded, 20)
 
 

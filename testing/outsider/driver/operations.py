@@ -37,6 +37,12 @@ def insist(trial, *words):
     await_that(" ".join(map(str, words)), lambda: (done := command(trial, *words)).returncode and done.stdout, 60)
 
 
+def reopen_after_a_loss(trial):
+    """As docs/runbooks/lost-disks.md says. Nobody's access was changed in what was lost."""
+    insist(trial, "confirm-access", "--changes-are-repeated")
+    insist(trial, "resume", "--all")
+
+
 def names(nodes):
     return ",".join(map(str, nodes))
 

@@ -169,6 +169,8 @@
       <validValue name="TooManySubAccounts" sinceVersion="4">100</validValue>
       <validValue name="VenueRestarted" sinceVersion="5">101</validValue>
       <validValue name="TagForgotten" sinceVersion="6">102</validValue>
+      <validValue name="AccessUnconfirmed" sinceVersion="6">120</validValue>
+      <validValue name="ClocksInDoubt" sinceVersion="6">121</validValue>
     </enum>
     <enum name="LogonBar" encodingType="uint8" sinceVersion="5">
       <validValue name="None" sinceVersion="5">0</validValue>
@@ -555,6 +557,10 @@
   <sbe:message name="SetRetention" id="34" sinceVersion="3">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="seconds" id="2" type="int32"/>
+  </sbe:message>
+  <!-- After a loss of records: the keys, passwords and blocks are again what they should be. -->
+  <sbe:message name="ConfirmAccess" id="55" sinceVersion="6">
+    <field name="clientOrderId" id="1" type="int64"/>
   </sbe:message>
   <sbe:message name="IndexPrice" id="40">
     <field name="clientOrderId" id="1" type="int64"/>

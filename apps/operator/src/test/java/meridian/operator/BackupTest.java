@@ -74,6 +74,13 @@ class BackupTest extends BackupScene {
         assertThat(newestTimeline())
                 .extracting(TimelineView::cause, TimelineView::firstSequence)
                 .containsExactly(TimelineCause.Restored, end + 1);
+        assertThat(restored).contains("meridian confirm-access");
+        assertThat(Shell.on(cluster.directory(), "order buy 0.01 BTC-USD 55000 --session 12")
+                        .output())
+                .doesNotContain("rests in the book");
+        assertThat(refusal(cluster.directory(), "resume --all")).contains("see 'meridian confirm-access'");
+        assertThat(refusal(cluster.directory(), "confirm-access")).contains("a key that was revoked");
+        reopen();
         assertThat(Shell.succeedInTime(cluster.directory(), "order buy 0.01 BTC-USD 55000 --session 12"))
                 .contains("rests in the book");
         whileBobTrades(cluster, () -> succeed("deposit 11 1 USD --reference after"));

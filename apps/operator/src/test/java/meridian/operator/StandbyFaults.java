@@ -211,6 +211,8 @@ class StandbyFaults {
         sites.startUntilReady(WEST);
         sites.startUntilReady(EAST);
         sites.succeed(EAST, "move east");
+        sites.succeed(EAST, "confirm-access --changes-are-repeated");
+        sites.succeed(EAST, "resume --all");
         requireTradingAt(EAST);
     }
 

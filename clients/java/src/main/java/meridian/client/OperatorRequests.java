@@ -23,6 +23,7 @@ import meridian.protocol.sbe.AmendInstrumentEncoder;
 import meridian.protocol.sbe.AmendSessionEncoder;
 import meridian.protocol.sbe.BlockAccountEncoder;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
+import meridian.protocol.sbe.ConfirmAccessEncoder;
 import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.DisableSessionEncoder;
 import meridian.protocol.sbe.FinaliseVersionEncoder;
@@ -279,6 +280,11 @@ public abstract class OperatorRequests {
         return call(buffer -> new SetRetentionEncoder()
                 .wrapAndApplyHeader(buffer, 0, header())
                 .seconds(seconds));
+    }
+
+    /** After a loss of records, says that every lost revocation, change of password and block has been repeated. It opens no book. */
+    public CompletableFuture<Response.Done> confirmAccess() {
+        return call(buffer -> new ConfirmAccessEncoder().wrapAndApplyHeader(buffer, 0, header()));
     }
 
     public CompletableFuture<Response.Done> setInstrumentStatus(int instrumentId, InstrumentStatus status) {

@@ -39,6 +39,7 @@ import meridian.protocol.sbe.CancelAccountOrderDecoder;
 import meridian.protocol.sbe.CancelAfterDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
+import meridian.protocol.sbe.ConfirmAccessDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
@@ -151,6 +152,11 @@ final class Routes {
         routeFirms(admin.firms());
         routeTreasury();
         routeControl(admin.control());
+        operator(
+                ConfirmAccessDecoder.TEMPLATE_ID,
+                ConfirmAccessDecoder.BLOCK_LENGTH,
+                new ConfirmAccessDecoder()::wrap,
+                request -> admin.holds().onConfirmAccess());
         routeExtended(
                 IndexPriceDecoder.TEMPLATE_ID,
                 IndexPriceDecoder.observedAtEncodingOffset(),

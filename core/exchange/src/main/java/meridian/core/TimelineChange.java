@@ -1,6 +1,7 @@
 package meridian.core;
 
 import meridian.core.admin.Administration;
+import meridian.core.admin.Holds;
 import meridian.core.state.State;
 import meridian.core.trading.Trading;
 import meridian.core.wire.Input;
@@ -39,7 +40,7 @@ final class TimelineChange {
             if (started.causeRaw() == TimelineCause.Promoted.value()
                     && input.holds(TimelineStartedDecoder.unmeasuredEncodingOffset())) {
                 admin.control().onPromotion(started);
-                admin.markets().onPromotion();
+                admin.holds().closeBooks();
             }
         }
     }
@@ -48,6 +49,9 @@ final class TimelineChange {
     void onTimeCaughtUp() {
         if (state.timelines.behindNanos() != 0) {
             state.timelines.noteCaughtUp(state.venue.nowNanos());
+        }
+        if (state.venue.areClocksInDoubt()) {
+            admin.holds().onClocksAgree();
         }
     }
 
@@ -58,13 +62,24 @@ final class TimelineChange {
                 id -> state.feedEnds.record(id, state.instruments.listed(id).lastFeedNumber()));
         trading.indexPrices().onTimelineStarted();
         admin.firms().onTimelineStarted();
+        if (holdsBooks()
+                && (started.causeRaw() == TimelineCause.Restored.value()
+                        || started.causeRaw() == TimelineCause.RecordsGivenUp.value())) {
+            admin.holds().onRecordsLost();
+        }
         if (input.holds(TimelineStartedDecoder.BLOCK_LENGTH) && !state.rejectedRecords.includePresent(state.venue)) {
             allowForTheOutage();
         }
     }
 
+    private boolean holdsBooks() {
+        return state.version.finalised() >= Holds.VERSION;
+    }
+
     private void allowForTheOutage() {
-        if (started.unmeasured() == Flag.Yes) {
+        if (started.unmeasured() == Flag.Yes && holdsBooks()) {
+            admin.holds().onClocksInDoubt();
+        } else if (started.unmeasured() == Flag.Yes) {
             state.timers.runOutBefore(state.venue.nowNanos());
         }
         if (state.version.finalised() < 5) {

@@ -50,6 +50,7 @@ import meridian.operator.cli.venue.ApiKeyCommand;
 import meridian.operator.cli.venue.AuctionCommand;
 import meridian.operator.cli.venue.ClearingCommands;
 import meridian.operator.cli.venue.ClusterVersionCommand;
+import meridian.operator.cli.venue.ConfirmAccessCommand;
 import meridian.operator.cli.venue.DisableSessionCommand;
 import meridian.operator.cli.venue.IndexFeedCommand;
 import meridian.operator.cli.venue.ListingCommands;
@@ -109,6 +110,7 @@ public final class Commands {
                             AuctionCommand.class,
                             MarketCommands.Delist.class,
                             SetCapacityCommand.class,
+                            ConfirmAccessCommand.class,
                             SetRetentionCommand.class,
                             SetIndexCommand.class,
                             SetFeedsCommand.class,

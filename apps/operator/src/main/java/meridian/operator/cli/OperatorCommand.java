@@ -14,6 +14,14 @@ import picocli.CommandLine.Option;
 
 /** A command that goes through an operator's session, so that the sequence records who gave it. */
 public abstract class OperatorCommand extends ClusterCommand {
+    /** Why the whole venue is held, which several requests can meet. */
+    protected static final Map<RejectReason, String> HOLDS = Map.of(
+            RejectReason.AccessUnconfirmed,
+            "the venue has lost records, so revoked keys may work again: see 'meridian confirm-access'",
+            RejectReason.ClocksInDoubt,
+            "no majority of the sequencers' clocks has set venue time since they restarted."
+                    + " Start every sequencer and mend its clock, or see 'meridian accept-time'");
+
     @Option(
             names = "--as",
             paramLabel = "SESSION",
@@ -60,9 +68,8 @@ public abstract class OperatorCommand extends ClusterCommand {
                         + " is no operator's, or its roles do not allow this; see 'meridian set-roles " + sessionId
                         + "' [" + reason + "]");
             }
-            throw explanations.containsKey(reason)
-                    ? new OperatorException(explanations.get(reason) + " [" + reason + "]")
-                    : e;
+            String explanation = explanations.getOrDefault(reason, HOLDS.get(reason));
+            throw explanation != null ? new OperatorException(explanation + " [" + reason + "]") : e;
         }
     }
 }

@@ -167,13 +167,22 @@ public final class VenueClock {
         return refusedStepNanos;
     }
 
-    /** An operator says that the clocks are right. Returns the step. The other members learn of it from the stamps. */
+    /**
+     * An operator says that the clocks are right. Returns the step. The other members learn of it from the stamps. Clocks that are
+     * behind give no step, but end the doubt that follows a restart.
+     */
     public synchronized long acceptStep() {
         long stepNanos = refusedStepNanos;
+        if (stepNanos < 0 && basis != Basis.AGREEMENT) {
+            basis = Basis.AGREEMENT;
+            return 0;
+        }
         if (stepNanos <= 0) {
             throw new IllegalStateException(
                     stepNanos == 0
-                            ? "no majority of clocks is waiting to be followed"
+                            ? (basis == Basis.AGREEMENT
+                                    ? "no majority of clocks is waiting to be followed"
+                                    : "no majority of clocks agrees. Start every sequencer, and mend the wrong clock")
                             : "the clocks are behind venue time, which never goes back");
         }
         basis = Basis.AGREEMENT; // First, so that whoever reads the new time finds its basis too.

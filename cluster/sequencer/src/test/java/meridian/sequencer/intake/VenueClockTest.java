@@ -58,6 +58,19 @@ class VenueClockTest {
     }
 
     @Test
+    void anOperatorCanEndTheDoubtAfterARestartOnClocksThatAreBehind() {
+        VenueClock clock = new VenueClock(RIGHT - HOUR);
+        clock.onStamped(RIGHT, 0, 0);
+        clock.adjust(RIGHT - HOUR, new long[] {RIGHT - HOUR, RIGHT - HOUR}, 3, 0);
+        assertThat(clock.read(0).missedNanos()).isPresent();
+
+        assertThat(clock.acceptStep()).isZero();
+
+        assertThat(clock.read(0).missedNanos()).isEmpty();
+        assertThat(clock.timeNanos(0)).isEqualTo(RIGHT);
+    }
+
+    @Test
     void timeGoesOnWhenAMajorityOfTheClocksStepsBack() {
         VenueClock clock = agreed();
         long stampedNanos = clock.timeNanos(0);

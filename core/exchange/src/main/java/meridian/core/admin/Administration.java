@@ -8,6 +8,7 @@ import meridian.core.wire.Output;
 /** The ways into the rules for operators and nodes. */
 public record Administration(
         Markets markets,
+        Holds holds,
         Amendments amendments,
         Members members,
         AccountTerms accountTerms,
@@ -23,6 +24,7 @@ public record Administration(
         Markets markets = new Markets(state, output.feed());
         return new Administration(
                 markets,
+                new Holds(state, markets, output.feed()),
                 new Amendments(state, markets, output),
                 members,
                 new AccountTerms(state, members.blocks),

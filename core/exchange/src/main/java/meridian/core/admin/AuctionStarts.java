@@ -10,7 +10,7 @@ import meridian.protocol.sbe.StartAuctionDecoder;
 
 /** Begins the auctions that operators ask for. */
 public final class AuctionStarts {
-    private static final long SHORTEST_MILLIS = 1_000;
+    static final long SHORTEST_MILLIS = 1_000;
     private static final long LONGEST_MILLIS = 86_400_000;
 
     private final State state;
@@ -22,6 +22,9 @@ public final class AuctionStarts {
     }
 
     public RejectReason onStartAuction(StartAuctionDecoder request) {
+        if (state.venue.isAccessUnconfirmed()) {
+            return RejectReason.AccessUnconfirmed;
+        }
         int[] named = BookSets.named(request::books);
         RejectReason refusal = checkLength(request.millis());
         for (int next = 0; next < named.length && refusal == null; next++) {

@@ -78,6 +78,9 @@ public final class Markets {
     }
 
     public RejectReason onListInstrument(ListInstrumentDecoder listing) {
+        if (venue.isAccessUnconfirmed()) {
+            return RejectReason.AccessUnconfirmed;
+        }
         RejectReason refusal = listing.auctionMillis() == 0 ? null : auctions.checkLength(listing.auctionMillis());
         if (refusal == null) {
             refusal = checkNames(listing);
@@ -124,6 +127,12 @@ public final class Markets {
                 && request.expectedStatus() != instrument.status().value()) {
             return RejectReason.StaleAmendment;
         }
+        if (request.status() == InstrumentStatus.Open && venue.isAccessUnconfirmed()) {
+            return RejectReason.AccessUnconfirmed;
+        }
+        if (request.status() == InstrumentStatus.Open && venue.areClocksInDoubt()) {
+            return RejectReason.ClocksInDoubt;
+        }
         if (request.status() == InstrumentStatus.Open && instrument.isCrossed()) {
             return RejectReason.BookCrossed;
         }
@@ -135,17 +144,7 @@ public final class Markets {
         return null;
     }
 
-    /** Orders that traders have cancelled may be back, so nothing trades until an operator says so. */
-    public void onPromotion() {
-        instruments.forEach(id -> {
-            switch (instruments.listed(id).status()) {
-                case CancelOnly, Halted, Delisted -> {}
-                default -> setStatus(instruments.listed(id), InstrumentStatus.CancelOnly);
-            }
-        });
-    }
-
-    private void setStatus(Instrument instrument, InstrumentStatus status) {
+    void setStatus(Instrument instrument, InstrumentStatus status) {
         instrument.setStatus(status);
         distrusted.onChange(instrument);
         feed.updated(instrument);

@@ -226,6 +226,9 @@ public final class Treasury {
         if (refusal != null) {
             return refusal;
         }
+        if (state.venue.isAccessUnconfirmed()) {
+            return RejectReason.AccessUnconfirmed;
+        }
         if (state.venue.areWithdrawalsFrozen()) {
             return RejectReason.WithdrawalsFrozen;
         }

@@ -49,6 +49,7 @@ public final class Expiries extends OrderAttribute {
         Timelines timelines = state.timelines;
         long behindNanos = timelines.behindNanos();
         return behindNanos != 0
+                && !state.venue.areClocksInDoubt() // Nothing trades then, so nothing has to be decided.
                 && order.id() < timelines.firstSequence(timelines.current())
                 && state.venue.nowNanos() + behindNanos > expiresAtNanos(order);
     }

@@ -137,8 +137,18 @@ public final class Instrument extends Terms {
 
     public void setStatus(InstrumentStatus status) {
         set(STATUS, status.value());
+        set(Instruments.AWAITS_CLOCKS, false);
         refresh();
         table.onNewStatus(this);
+    }
+
+    /** Whether it is to open by itself when the clocks agree. Any new status ends that. */
+    public boolean awaitsClocks() {
+        return is(Instruments.AWAITS_CLOCKS);
+    }
+
+    public void awaitClocks() {
+        set(Instruments.AWAITS_CLOCKS, true);
     }
 
     public Rules rules() {

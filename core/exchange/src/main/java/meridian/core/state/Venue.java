@@ -28,6 +28,8 @@ public final class Venue extends Cursor {
     private static final Column UNMATCHED = LAYOUT.number("unmatched");
     private static final Column CAPACITY = LAYOUT.unsigned("capacity", Integer.SIZE);
     private static final Column SWEPT_UNTIL = LAYOUT.number("sweptUntilNanos");
+    private static final Column ACCESS_UNCONFIRMED = LAYOUT.unsigned("accessUnconfirmed", Layout.FLAG_BITS);
+    private static final Column CLOCKS_IN_DOUBT = LAYOUT.unsigned("clocksInDoubt", Layout.FLAG_BITS);
     private static final Column DRIFT_LAP = LAYOUT.derived("driftLap", Long.SIZE);
     private static final Column DRIFT_LEAD = LAYOUT.derived("driftLead", Long.SIZE);
 
@@ -147,6 +149,24 @@ public final class Venue extends Cursor {
 
     public void setWithdrawalsFrozen(boolean frozen) {
         set(WITHDRAWALS_FROZEN, frozen);
+    }
+
+    /** Whether records have been lost, and nobody has said since that the revocations among them were repeated. */
+    public boolean isAccessUnconfirmed() {
+        return is(ACCESS_UNCONFIRMED);
+    }
+
+    public void setAccessUnconfirmed(boolean unconfirmed) {
+        set(ACCESS_UNCONFIRMED, unconfirmed);
+    }
+
+    /** Whether venue time may have missed an outage, and no majority of clocks has set it since. */
+    public boolean areClocksInDoubt() {
+        return is(CLOCKS_IN_DOUBT);
+    }
+
+    public void setClocksInDoubt(boolean inDoubt) {
+        set(CLOCKS_IN_DOUBT, inDoubt);
     }
 
     public int capacity() {

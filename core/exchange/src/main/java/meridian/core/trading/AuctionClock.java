@@ -54,6 +54,7 @@ public final class AuctionClock {
     /** A price is no fair one if it is found while orders that would open a position are refused. */
     private boolean isOpenToAll(Instrument book, long nowNanos) {
         return state.storage.disksAreAmple()
+                && !state.venue.areClocksInDoubt()
                 && (!book.isPerpetual()
                         || (book.trustsIndex(nowNanos) && book.hasQuorum(nowNanos) && state.riskWatch.isCurrent()));
     }

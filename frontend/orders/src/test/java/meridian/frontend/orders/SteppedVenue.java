@@ -25,16 +25,19 @@ import meridian.protocol.Envelope;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.BlockAccountEncoder;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
+import meridian.protocol.sbe.ConfirmAccessEncoder;
 import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.DisableSessionEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ListAssetEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedEncoder;
 import meridian.protocol.version.KnownVersions;
@@ -247,6 +250,17 @@ final class SteppedVenue implements Clock {
                         started -> started.timelineId(0xA000 + ++timelines)
                                 .cause(cause)
                                 .unmeasured(unmeasuredMillis > 0 ? Flag.Yes : Flag.No)));
+        if (cause == TimelineCause.Restored || cause == TimelineCause.RecordsGivenUp) {
+            reopen();
+        }
+    }
+
+    /** As an operator does after a loss of records. */
+    private void reopen() {
+        operate(Messages.of(new ConfirmAccessEncoder(), confirmation -> {}));
+        operate(Messages.of(
+                new SetInstrumentStatusEncoder(),
+                change -> change.instrumentId(Messages.BOOK).status(InstrumentStatus.Open)));
     }
 
     /** Replicas that agree keep one copy of a response between them, so that a long test fits in memory. */

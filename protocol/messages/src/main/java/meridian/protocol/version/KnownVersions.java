@@ -11,6 +11,7 @@ import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
 import meridian.protocol.sbe.ClearingLogonEncoder;
 import meridian.protocol.sbe.ClearingResumeEncoder;
+import meridian.protocol.sbe.ConfirmAccessEncoder;
 import meridian.protocol.sbe.DoneForOrderEncoder;
 import meridian.protocol.sbe.ExtendedOrderAcceptedEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
@@ -206,7 +207,12 @@ public final class KnownVersions {
             .withState("tagHorizon")
             .withState("tagMemory")
             // Witnesses that follow the lead to the other site.
-            .withMessage(MoveWitnessesEncoder.TEMPLATE_ID);
+            .withMessage(MoveWitnessesEncoder.TEMPLATE_ID)
+            // Books that are held after a loss of records, or while the clocks are in doubt.
+            .withMessage(ConfirmAccessEncoder.TEMPLATE_ID)
+            .withState("venue.accessUnconfirmed")
+            .withState("venue.clocksInDoubt")
+            .withState("instrument.awaitsClocks");
 
     public static final ClusterVersions ALL = new ClusterVersions(new ClusterVersion(3, 2), FOUR, FIVE, SIX);
 

@@ -34,11 +34,13 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
 import meridian.protocol.sbe.ClearingResumeEncoder;
+import meridian.protocol.sbe.ConfirmAccessEncoder;
 import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.DisableSessionEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.IndexPriceEncoder;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ListAssetEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.MassCancelEncoder;
@@ -51,6 +53,7 @@ import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.protocol.sbe.RiskAliveEncoder;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.SetSenderCompIdEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
@@ -223,6 +226,19 @@ final class ScriptedVenue implements Clock, Network {
                 RecordKind.SERVICE,
                 0,
                 blank(new TimelineStartedEncoder()).timelineId(id).cause(cause));
+        if (cause == TimelineCause.Restored) {
+            reopen();
+        }
+    }
+
+    /** As an operator does after a restore. */
+    private void reopen() {
+        request(OPERATOR, blank(new ConfirmAccessEncoder()));
+        for (short book = 1; core.instrument(book) != null; book++) {
+            request(
+                    OPERATOR,
+                    blank(new SetInstrumentStatusEncoder()).instrumentId(book).status(InstrumentStatus.Open));
+        }
     }
 
     /** The old price ends with its timeline, and nobody can trade without one. */

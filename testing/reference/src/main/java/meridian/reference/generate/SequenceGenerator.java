@@ -10,6 +10,7 @@ import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.ConfirmAccessEncoder;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.reference.generate.World.Market;
 import meridian.reference.generate.World.Owner;
@@ -224,7 +225,21 @@ public final class SequenceGenerator implements OutputHandler {
                         .run();
             }
         }
+        if (world.newestVersion() >= 6) {
+            endHolds();
+        }
         world.markets.forEach(market -> nodes.jumpTo(market, market.mid));
+    }
+
+    /** The first attempt to open a book may come too early. */
+    private void endHolds() {
+        operators.setStatus(dice.pick(world.markets), InstrumentStatus.Open);
+        tape.request(World.OPERATOR, tape.start(new ConfirmAccessEncoder()));
+        if (dice.oneIn(2)) {
+            tape.unmeasuredTicks = 0;
+            tape.sendEmpty(RecordKind.TICK, 0);
+            world.markets.forEach(market -> operators.setStatus(market, InstrumentStatus.Open));
+        }
     }
 
     /** A market crashes while nobody proposes liquidations. */

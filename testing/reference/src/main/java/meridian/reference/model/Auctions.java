@@ -38,6 +38,7 @@ final class Auctions {
     }
 
     void start(StartAuctionDecoder request) {
+        Holds.requireConfirmedAccess(venue);
         checkDuration(request.millis());
         byte[] bits = new byte[StartAuctionDecoder.booksLength()];
         request.getBooks(bits, 0, bits.length);
@@ -66,6 +67,7 @@ final class Auctions {
     /** Every change of a book's status goes through here. */
     void setStatus(Instrument book, InstrumentStatus status) {
         book.status = status;
+        book.awaitsClocks = false;
         book.auction =
                 status == InstrumentStatus.Auction || status == InstrumentStatus.Uncrossing ? book.auction : null;
         venue.lookAtSources(book);
@@ -117,6 +119,7 @@ final class Auctions {
 
     private boolean canEnd(Instrument book) {
         return venue.disks.areAmple()
+                && !venue.clocksInDoubt
                 && (!book.perpetual
                         || (book.indexIsTrusted(venue.nowNanos)
                                 && book.feeds.haveQuorum(venue.nowNanos)

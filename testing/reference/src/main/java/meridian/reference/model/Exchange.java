@@ -21,6 +21,7 @@ import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ChangeCredentialDecoder;
 import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.ClearingResumeDecoder;
+import meridian.protocol.sbe.ConfirmAccessDecoder;
 import meridian.protocol.sbe.DepositDecoder;
 import meridian.protocol.sbe.DisableSessionDecoder;
 import meridian.protocol.sbe.DiskReportDecoder;
@@ -32,7 +33,6 @@ import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
-import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.ListAssetDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
@@ -97,6 +97,7 @@ public final class Exchange implements RecordHandler {
     private final Protections protections;
     private final Timers timers;
     private final Auctions auctions;
+    private final Holds holds;
     private final FollowUp followUp;
 
     public Exchange(OutputHandler handler) {
@@ -111,6 +112,7 @@ public final class Exchange implements RecordHandler {
         Stops stops = new Stops(venue, outputs, openOrders, cancelling, trading);
         OrderChanges changes = new OrderChanges(venue, outputs, cancelling, trading, stops);
         auctions = new Auctions(venue, outputs, cancelling, matching, settlement);
+        holds = new Holds(venue, auctions);
         followUp = new FollowUp(venue, cancelling, stops, auctions);
         Rollback rollback = new Rollback(venue, followUp, protections, timers);
         prices = new Prices(venue, outputs, cancelling);
@@ -185,6 +187,9 @@ public final class Exchange implements RecordHandler {
         SubAccounts subAccounts = new SubAccounts(venue, outputs, membership);
         requests.thenDone(new OpenSubAccountDecoder(), OPERATORS, subAccounts::open);
         requests.on(new MoveFundsDecoder(), TRADERS, subAccounts::moveFunds);
+
+        requests.fromVersion(6);
+        requests.thenDone(new ConfirmAccessDecoder(), OPERATORS, request -> holds.confirmAccess());
     }
 
     @Override
@@ -212,6 +217,7 @@ public final class Exchange implements RecordHandler {
             } else if (kind == RecordKind.TICK) {
                 if (length == 0) {
                     timers.setMissed(0);
+                    holds.onEmptyTick();
                 }
                 onTick();
             } else if (kind == RecordKind.SERVICE) {
@@ -331,6 +337,8 @@ public final class Exchange implements RecordHandler {
             venue.sessions.values().forEach(session -> session.outdated = session.loggedIn);
             if (!venue.isRejected) {
                 venue.sessions.values().forEach(venue.memory::endRequests);
+            }
+            if (!venue.isRejected && venue.finalVersion < 6) {
                 timers.onTimelineStarted(started.unmeasured());
             }
             prices.onTimelineStarted();
@@ -341,9 +349,17 @@ public final class Exchange implements RecordHandler {
             venue.isTimelineMeasured = says && started.unmeasured() == Flag.No;
             venue.timelineStartNanos = venue.nowNanos;
             timers.setMissed(
-                    says && started.unmeasured() == Flag.Yes
+                    says && started.unmeasured() == Flag.Yes && venue.finalVersion < 6
                             ? Math.min(Math.max(0, started.missedNanos()), 1L << 60)
                             : 0);
+            if (venue.finalVersion >= 6) {
+                if (started.cause() == TimelineCause.Restored || started.cause() == TimelineCause.RecordsGivenUp) {
+                    holds.afterALoss();
+                }
+                if (says && started.unmeasured() == Flag.Yes) {
+                    holds.doubtTheClocks();
+                }
+            }
             if (started.cause() == TimelineCause.Promoted
                     && venue.version >= 4
                     && payload.blockLength() >= TimelineStartedDecoder.unmeasuredEncodingOffset()) {
@@ -355,11 +371,7 @@ public final class Exchange implements RecordHandler {
     private void promote(TimelineStartedDecoder started) {
         venue.count(Case.SITE_PROMOTED);
         governance.replaceWitnesses(started::witnesses);
-        for (Instrument book : venue.instruments.values()) {
-            if (book.status == InstrumentStatus.Open || book.auction != null) {
-                auctions.setStatus(book, InstrumentStatus.CancelOnly);
-            }
-        }
+        holds.closeBooks();
     }
 
     private void onService(int nodeId) {

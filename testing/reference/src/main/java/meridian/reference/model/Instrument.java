@@ -68,6 +68,8 @@ final class Instrument {
     /** Whether its delisting is. */
     boolean finished;
 
+    boolean awaitsClocks;
+
     int rules;
     long openInterest;
     /** What the band is centred on. For a perpetual this is the mark. */

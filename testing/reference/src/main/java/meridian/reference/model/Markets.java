@@ -54,6 +54,7 @@ final class Markets {
     }
 
     void listInstrument(ListInstrumentDecoder listing) {
+        Holds.requireConfirmedAccess(venue);
         if (listing.auctionMillis() != 0) {
             auctions.checkDuration(listing.auctionMillis());
         }
@@ -106,6 +107,10 @@ final class Markets {
                     instrument.indexIsTrusted(venue.nowNanos),
                     RejectReason.StaleIndex,
                     Case.DELISTING_ON_UNTRUSTED_INDEX);
+        }
+        if (request.status() == InstrumentStatus.Open) {
+            Holds.requireConfirmedAccess(venue);
+            venue.check(!venue.clocksInDoubt, RejectReason.ClocksInDoubt, Case.REFUSED_FOR_DOUBTFUL_CLOCKS);
         }
         require(request.status() != InstrumentStatus.Open || !instrument.isCrossed(), RejectReason.BookCrossed);
         auctions.setStatus(instrument, request.status());

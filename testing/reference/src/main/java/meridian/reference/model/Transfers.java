@@ -73,6 +73,7 @@ final class Transfers {
         Asset asset = venue.asset(request.assetId());
         long amount = request.amount();
         require(amount > 0, RejectReason.InvalidField);
+        Holds.requireConfirmedAccess(venue);
         require(
                 !venue.withdrawalsFrozen && (account == null || !account.withdrawalsFrozen),
                 RejectReason.WithdrawalsFrozen);

@@ -47,6 +47,8 @@ final class Venue {
     int quotes;
     int highestAccountId;
     boolean withdrawalsFrozen;
+    boolean accessUnconfirmed;
+    boolean clocksInDoubt;
     long insuranceFund;
     /** The sum of the balances in the margin asset that are below 0. */
     long negativeBalances;

@@ -12,6 +12,7 @@ import meridian.backup.place.Place;
 import meridian.backup.restore.LocalCopy;
 import meridian.backup.restore.Restore;
 import meridian.backup.restore.Restored;
+import meridian.core.admin.Holds;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cli.history.Period;
@@ -140,9 +141,9 @@ public final class RestoreCommand extends ClusterCommand {
             throw new OperatorException(
                     "the nodes are on several machines, so run this on each, with --nodes and --sequence " + last);
         }
-        describe(
-                "The directories of " + nodes.size() + " nodes are restored",
-                backup.into(cluster.config(), nodes, last));
+        Restored restored = backup.into(cluster.config(), nodes, last);
+        describe("The directories of " + nodes.size() + " nodes are restored", restored);
+        warnOfLostChanges(restored);
         out().println(
                         "Make sure that no node of the old cluster can still run. Then start these; they begin a new timeline.");
     }
@@ -161,13 +162,24 @@ public final class RestoreCommand extends ClusterCommand {
                     + " may name another cluster's database. Move it away, or restore somewhere else");
         }
         ClusterConfig cluster = LocalCopy.of(manifest, directory);
-        describe("A local cluster in " + directory + " is restored", backup.into(cluster, cluster.nodes(), last));
+        Restored restored = backup.into(cluster, cluster.nodes(), last);
+        describe("A local cluster in " + directory + " is restored", restored);
+        warnOfLostChanges(restored);
         LocalCluster.adopt(directory, cluster);
         Path passwords = Passwords.beside(target.file()).file();
         if (Files.notExists(passwords)) {
             out().println("A backup has no passwords. Copy your file of them to " + passwords + ".");
         }
         out().println("'meridian up --cluster " + directory + "' starts it, on new ports and on a new timeline.");
+    }
+
+    private void warnOfLostChanges(Restored restored) {
+        out().println("Later cancels, revocations of keys and changes of password are undone.");
+        out().println(
+                        restored.core().control().version().finalised() >= Holds.VERSION
+                                ? "So its books take only cancels until you give 'meridian confirm-access' and 'meridian resume --all'."
+                                : "Its books are as open as they were, since cluster version " + Holds.VERSION
+                                        + " was not final. Keep clients away until you have repeated those changes.");
     }
 
     private void describe(String verdict, Restored restored) {

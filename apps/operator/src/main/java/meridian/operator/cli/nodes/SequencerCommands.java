@@ -179,7 +179,8 @@ public final class SequencerCommands {
             footer = {
                 "",
                 "This can lose acknowledged orders. 'meridian status' says what the sequencer is waiting for.",
-                "It is refused while a relay is silent, or holds records that 'meridian put-back' could restore."
+                "It is refused while a relay is silent, or holds records that 'meridian put-back' could restore.",
+                "The books then take only cancels, until 'meridian confirm-access' and 'meridian resume --all'."
             })
     public static final class OverrideGuard extends ClusterCommand {
         @Parameters(paramLabel = "SEQUENCER", description = "The one that waits.")
@@ -199,7 +200,8 @@ public final class SequencerCommands {
         @Option(
                 names = "--give-up-to",
                 paramLabel = "RECORD",
-                description = "Also lose the records up to this one that a relay holds, instead of putting them back.")
+                description =
+                        "Also lose the records up to this one that a relay holds, or that a replica or a backup has seen.")
         private long giveUpTo;
 
         @Mixin
@@ -263,7 +265,11 @@ public final class SequencerCommands {
             name = "accept-time",
             description =
                     "Move venue time forward to the sequencers' clocks, when they are too far ahead for it to follow.",
-            footer = {"", "This cannot be undone. Check the clocks against the real time first."})
+            footer = {
+                "",
+                "This cannot be undone. Check the clocks against the real time first.",
+                "After a restart of all sequencers it also opens the books that wait for the clocks, even if those are behind."
+            })
     public static final class AcceptTime extends ClusterCommand {
         @Override
         public Integer call() {

@@ -103,6 +103,9 @@ public final class MarketCommands {
                         opened++;
                     } catch (RejectedException e) {
                         RejectReason reason = e.rejection().reason();
+                        if (HOLDS.containsKey(reason)) {
+                            throw new OperatorException(HOLDS.get(reason) + " [" + reason + "]");
+                        }
                         err().printf(
                                         "%s was not opened%s [%s].%n",
                                         books.get(i).symbol(),
