@@ -19,6 +19,8 @@ A first fix had relays follow only those that the sequencers had vouched for sin
 
 Now each relay judges every block by its own table of timelines, which comes from a majority of sequencers ([210](../210-timelines.md)). One that ran on moves the abandoned blocks aside when it hears them. Replicas judge blocks by the same table.
 
+A relay that was cut off from the sequencers still took a later table only from one that heard them at that moment. It now takes it from any relay that has had their word since its start.
+
 ## Test
 
 `ForeignRelayTest.nobodyFollowsARelayThatRanOnWhileItsRecordsWereGivenUp`, which was expected to fail, `AbandonedBranchTest` and `ForkedHistoryTest`.
@@ -26,7 +28,7 @@ On real processes, a relay that was paused through a restore of the sequencers m
 
 ## Limit
 
-Nodes that are all cut off from the sequencers cannot know that their records were given up, and may still pass them to each other.
+Nodes that are all cut off from the sequencers, and from every relay that has heard of the loss, cannot know that their records were given up, and may still pass them to each other.
 No rule can end that: they see the same as in an ordinary outage, in which those records are committed and owed to clients. But the records can now be given up only by an operator who names each such relay
 ([RC4](RC4-override-passed-over-a-stopped-relay.md)), and who therefore knows which machines to stop.
 [branches.pml](../../docs/models/branches.pml) has both choices: with `-DCUT_OFF_TOO` such a relay serves what was given up, and with `-DFALLS_SILENT` it withholds what was not.

@@ -1,6 +1,6 @@
 # SY1: A put-back at the site that a move had left displaced the venue
 
-Status: partly fixed.
+Status: fixed.
 
 Found by: a reading of the fix of [KO3](KO3-the-old-site-put-back-the-new-sites-records.md), and then shown on real processes.
 
@@ -15,17 +15,14 @@ A move begins no timeline. So a disk from before it takes its own site for the v
 
 ## Fix
 
-`put-back` and `override` refuse if a sequencer of the other site leads. If none is known to lead, they refuse if the site's own replicas say that every witness is at the other site.
+A first fix had the commands refuse if the other site led, or if this site's replicas named its witnesses. The sequencers still gave the advice, and carried it out if none of those answered.
+
+Now each relay keeps the voters of its last block on disk, and passes them on. If the relay that is ahead names a voter at another site which a sequencer's log does not know, that sequencer says that the venue has moved. It refuses `put-back` and `override`, and can be promoted. See [932](../932-who-knows-better.md).
 
 ## Test
 
-`MovedAwayTest.noCommandGivesEastALeader`. Without the fix, the put-back succeeded in the same scene.
+`MovedAwayTest`, where `itsSequencersAdviseNoPutBack` was expected to fail, and `hearsay.pml`. The refusals hold with west dead, east's replicas stopped and its relay restarted.
 
 ## Cost
 
-While a move has brought a site the lead but no witness yet, a lost quorum there can be mended only with that site's replicas stopped. An old site that still leads after a promotion may have to be stopped first.
-
-## Still open
-
-The sequencers still give the advice, and carry it out if neither the leader nor a replica that saw the move answers the command. Relays would have to keep the voters on disk and pass them on.
-`MovedAwayTest.itsSequencersAdviseNoPutBack` is expected to fail.
+A site that loses most of its disks in the middle of a move must be promoted, and cannot be put back. A relay whose last block came under release 0.5.0 names no voters, so only the commands' own checks apply then.

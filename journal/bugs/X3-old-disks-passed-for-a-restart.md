@@ -16,9 +16,13 @@ A relay's answer counted as proof that the stream had gone no further, even if t
 
 A relay says that it may have forgotten records if its directory is a copy, was empty, or has outlived its shared memory. Members then wait for an operator if most of them, but not all, are on copies or have lost their data. See [765](../765-what-shows-that-records-are-gone.md).
 
+Snapshots of whole disks do not look like copies. For those, the members now also hear the replicas and the continuous backup, and give the standby's relays time to answer. They wait for an operator if any has seen more. See [932](../932-who-knows-better.md).
+
 ## Test
 
 `SilentRelayTest.copiesWaitForAnOperatorIfItMayHaveForgottenToo`, `copiesGoOnByThemselvesIfItHasForgottenNothing`, and `evidence.pml` with `-DNO_DOUBT`. On real processes the scene above now waits, and goes on after `override`.
+
+`OldDisksTest` has a running replica, a restarted one and a backup each keep the venue closed. `SilentRelayTest.oneAtTheStandbySiteIsGivenTimeToAnswer` and `hearsay.pml` have the rest.
 
 ## Cost
 
@@ -26,5 +30,5 @@ Copying two whole machines of a stopped venue now needs an `override`.
 
 ## What no fix can reach
 
-Snapshots of whole disks do not look like copies. If two machines go back to such snapshots, and the third was down, every byte is what it would be after a power cut at that moment. No rule can open the venue in one case and not in the other, as the model shows with `-DSNAPSHOTS` and `-DALWAYS_ASK`.
+If two machines go back to snapshots, the third was down, and nobody else within reach has seen more, every byte is what it would be after a power cut at that moment. No rule can open the venue in one case and not in the other, as the model shows with `-DSNAPSHOTS` and `-DALWAYS_ASK`.
 A client that names its timeline is told of the loss. For the others, the runbook has the operator mark the directories as copies. `DamagedLogTest.soIsAReturnOfEveryHolderToASnapshot` is expected to fail.

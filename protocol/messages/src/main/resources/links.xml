@@ -72,7 +72,7 @@
     <field name="sequence" id="1" type="int64"/>
   </sbe:message>
   <!-- From a server of the stream. -->
-  <sbe:message name="StreamStatus" id="24" description="Also its heartbeat. The body is the ID of each voter, as an int32">
+  <sbe:message name="StreamStatus" id="24" description="Also its heartbeat. The body is the ID of each voter, as an int32. A relay names those of its last block">
     <field name="oldestSequence" id="1" type="int64"/>
     <field name="lastSequence" id="2" type="int64"/>
     <field name="retainFrom" id="3" type="int64"/>
@@ -90,6 +90,13 @@
 
   <!-- From a gateway replica to a matching replica, which answers with each Attestation that it makes. -->
   <sbe:message name="AttestationsWanted" id="28"/>
+
+  <!-- To a sequencer's server of the stream, from a replica that hears no leader or from a backup. It answers each StreamStatus. -->
+  <sbe:message name="Sighting" id="29" description="The last committed record that the sender knows of">
+    <field name="nodeId" id="1" type="int32" description="0 from a backup"/>
+    <field name="timelineId" id="2" type="int64"/>
+    <field name="sequence" id="3" type="int64"/>
+  </sbe:message>
 
   <!-- From a front end to a replica. Here and in the other direction, each frame ends with a CRC-32C of the rest. -->
   <sbe:message name="Audience" id="30" description="Comes first, and says whose output is wanted">

@@ -70,17 +70,41 @@ class BackupPlaceTest extends BackupScene {
         awaitBackupOfAll(place);
 
         mount(beneath);
-        Await.until(
-                "a warning",
-                PATIENCE,
-                () -> Await.unless(
-                        Assertions.contentOf(home.resolve("log").toFile()).contains("its volume has gone"),
-                        "there is none"));
+        awaitInLog("its volume has gone");
         deposit(1);
         mount(volume);
 
         awaitBackupOfAll(place);
         assertThat(succeed("restore --verify --from " + backup)).contains("The backup is sound: records 1 to");
+    }
+
+    @Test
+    void andForAManifestThatReadsBadlyForAWhile() throws IOException {
+        Path volume = Files.createDirectory(home.resolve("volume"));
+        Path misread = home.resolve("misread");
+        Place place = Place.named(backup.toString(), Map.of());
+        mount(volume);
+        succeed("backup --to " + backup);
+        copyAll(volume, misread);
+        Files.write(misread.resolve(Manifest.NAME), new byte[100]);
+        launch(Map.of(), "backup --continuous --every 1 --to " + backup + " -c " + cluster.directory());
+        awaitInLog("copying the stream");
+
+        mount(misread);
+        awaitInLog("manifest is missing or damaged");
+        deposit(1);
+        mount(volume);
+
+        awaitBackupOfAll(place);
+        assertThat(succeed("restore --verify --from " + backup)).contains("The backup is sound: records 1 to");
+    }
+
+    private void awaitInLog(String text) {
+        Await.until(
+                "'" + text + "' in the backup's log",
+                PATIENCE,
+                () -> Await.unless(
+                        Assertions.contentOf(home.resolve("log").toFile()).contains(text), "it is not there"));
     }
 
     @Test

@@ -9,13 +9,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import meridian.operator.cluster.Await;
+import meridian.platform.NodeRole;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The venue has moved to west. East is cut off, and its only sequencer with a disk was down during the move. */
 @Timeout(900)
@@ -23,6 +23,8 @@ class MovedAwayTest {
     private static final List<String> COMMANDS = List.of(
             "put-back east-sequencer-3 --reason drill --lost west-relay-1",
             "override east-sequencer-1 --reason drill --accept-data-loss --give-up-to 1000000 --lost west-relay-1");
+
+    private static final String MOVED = "the venue may be trading at west";
 
     private static TwoSites sites;
     private static String advice;
@@ -44,10 +46,14 @@ class MovedAwayTest {
             sites.at(EAST).wipe(name);
         }
         sites.start(EAST);
-        for (String name : List.of("east-sequencer-1", "east-sequencer-2")) {
+        awaitAdvice();
+    }
+
+    private static void awaitAdvice() {
+        for (String name : List.of("east-sequencer-1", "east-sequencer-2", "east-sequencer-3")) {
             Await.until(name, PATIENCE, () -> {
                 advice = sites.status(name).whyNotReady().orElse("it is ready");
-                return Await.unless(advice.contains("records beyond the best log"), advice);
+                return Await.unless(advice.contains("records beyond the best log") || advice.contains(MOVED), advice);
             });
         }
     }
@@ -64,12 +70,22 @@ class MovedAwayTest {
         sites.kill(WEST);
 
         assertRefusals("the venue is at the other site");
+
+        sites.kill(EAST); // No process remembers the move now.
+        sites.nodesOf(EAST).stream()
+                .filter(node -> node.has(NodeRole.SEQUENCER) || node.has(NodeRole.RELAY))
+                .forEach(node -> sites.at(EAST).start(node.name()));
+        awaitAdvice();
+
+        assertRefusals(MOVED);
+
+        sites.start(EAST);
+        sites.succeed(EAST, "promote east --reason drill --old-site-is-stopped");
     }
 
     @Test
-    @ExpectedToFail(value = "SY1: nothing tells an old disk of the move", withExceptions = AssertionError.class)
     void itsSequencersAdviseNoPutBack() {
-        assertThat(advice).doesNotContain("put-back");
+        assertThat(advice).contains(MOVED).doesNotContain("put-back");
     }
 
     private static void assertRefusals(String why) {

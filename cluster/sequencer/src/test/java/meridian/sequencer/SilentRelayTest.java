@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
 import meridian.platform.disk.OriginalMark;
 import meridian.platform.node.LiveNode;
 import org.junit.jupiter.api.Test;
@@ -43,6 +46,47 @@ class SilentRelayTest {
                         cluster, ".*put-back.*lacks, up to " + relay.admin().sequence() + ",.*");
             }
         }
+    }
+
+    /** It is further away than the others, and may be the only one that has not gone back. But it must not keep the venue closed. */
+    @Test
+    void oneAtTheStandbySiteIsGivenTimeToAnswer() throws Exception {
+        try (Cluster cluster = Cluster.withTwoRelays(directory);
+                LiveNode near = cluster.startRelay("relay-1");
+                LiveNode far = cluster.startRelay("relay-2")) {
+            cluster.trade(100);
+            cluster.awaitRelay(near);
+            far.isolate(true);
+            MEMBERS.forEach(cluster::crash);
+            ClusterConfig file = cluster.file();
+            cluster.useFile(new ClusterConfig(
+                    file.name(),
+                    "",
+                    file.nodes().stream()
+                            .map(node -> node.name().equals("relay-2") ? atWest(node) : node)
+                            .toList(),
+                    file.settings()));
+            long startNanos = System.nanoTime();
+
+            cluster.startAll(MEMBERS);
+
+            cluster.leader();
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(3));
+        }
+    }
+
+    private static NodeConfig atWest(NodeConfig node) {
+        return new NodeConfig(
+                node.id(),
+                node.name(),
+                node.roles(),
+                node.host(),
+                node.adminHost(),
+                node.clientHost(),
+                node.port(),
+                node.directory(),
+                node.zone(),
+                "west");
     }
 
     enum Loss {

@@ -10,10 +10,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import meridian.backup.BackupException;
 import meridian.backup.Manifest;
 import meridian.backup.place.Place;
 import meridian.backup.take.RollCall.Head;
+import meridian.platform.Clock;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Daemons;
 import meridian.platform.NodeRole;
@@ -21,6 +24,7 @@ import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.replica.lineage.Stamp;
 import meridian.stream.block.HistoryEnd;
+import meridian.stream.net.SightingReporter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +33,8 @@ public final class Backup {
     private static final Logger LOG = LoggerFactory.getLogger(Backup.class);
     private static final Duration AFTER_A_FAILURE = Duration.ofSeconds(2);
     private static final Duration BETWEEN_FILES = Duration.ofSeconds(10);
+    private static final Duration BETWEEN_DIALS = Duration.ofMillis(50);
+    private static final Duration KEYS_READ_EVERY = Duration.ofMinutes(1);
     private static final String NO_MAJORITY =
             "no majority of the venue's sequencers answers, so later records may have been confirmed";
     private static final int ATTEMPTS_BESIDE_ANOTHER_WRITER = 10;
@@ -111,7 +117,9 @@ public final class Backup {
     public void keepUp(Duration betweenParts, Duration betweenSnapshots) {
         ScheduledExecutorService other = Executors.newSingleThreadScheduledExecutor(new Daemons("backup-files"));
         ExecutorService asker = Executors.newSingleThreadExecutor(new Daemons("backup-roll-call"));
+        ExecutorService reporter = Executors.newSingleThreadExecutor(new Daemons("backup-sightings"));
         try {
+            reporter.execute(this::reportSightings);
             var unused = other.scheduleWithFixedDelay(
                     () -> copyFiles(betweenSnapshots), 1, BETWEEN_FILES.toSeconds(), TimeUnit.SECONDS);
             while (true) {
@@ -127,12 +135,36 @@ public final class Backup {
         } finally {
             other.shutdownNow();
             asker.shutdownNow();
+            reporter.shutdownNow();
+        }
+    }
+
+    /** Sequencers that start on old disks then learn that they lack what the backup has. */
+    private void reportSightings() {
+        while (!Thread.currentThread().isInterrupted()) {
+            try (Network network = networks.get();
+                    SightingReporter reporter = new SightingReporter(
+                            Clock.SYSTEM,
+                            network,
+                            cluster.nodes(NodeRole.SEQUENCER),
+                            SightingReporter.BACKUP,
+                            progress::lastStored)) {
+                long startNanos = System.nanoTime();
+                while (System.nanoTime() - startNanos < KEYS_READ_EVERY.toNanos()
+                        && !Thread.currentThread().isInterrupted()) {
+                    reporter.keepReporting(System.nanoTime());
+                    network.poll(BETWEEN_DIALS.toNanos());
+                }
+            } catch (RuntimeException e) {
+                LOG.warn("the sequencers could not be told how far the backup goes: {}", e.toString());
+                LockSupport.parkNanos(AFTER_A_FAILURE.toNanos());
+            }
         }
     }
 
     /** A roll call may wait for silent nodes, so it is taken beside the copying. */
     private void followStream(Duration betweenParts, ExecutorService asker) throws IOException, InterruptedException {
-        progress.reload();
+        readPlaceAgain();
         try (Sources sources = newSources()) {
             long askedNanos = System.nanoTime();
             Head first = RollCall.take(sources);
@@ -150,6 +182,15 @@ public final class Backup {
                     }
                 }
             }
+        }
+    }
+
+    /** The place was sound at the start. Whatever is wrong with it now may be a bad read or the wrong volume, and may pass. */
+    private void readPlaceAgain() throws IOException {
+        try {
+            progress.reload();
+        } catch (BackupException unsound) {
+            throw new IOException(unsound.getMessage(), unsound);
         }
     }
 

@@ -47,6 +47,7 @@ final class Progress {
     private volatile String landmark = Manifest.NAME;
 
     private volatile boolean hasLostObjects;
+    private volatile HistoryEnd lastStored = HistoryEnd.NONE;
     private HistoryEnd end = HistoryEnd.NONE;
     private long startsAfter;
     private long sequence;
@@ -119,6 +120,7 @@ final class Progress {
                 lastFound = last.isPresent() ? last : lastFound;
             }
         }
+        lastFound.ifPresent(last -> lastStored = HistoryEnd.at(last.timelineId(), last.lastSequence()));
         holes = new Gap(startsAfter, sequence).withoutParts(usable);
         onChunks(Names.chunks(place));
     }
@@ -185,6 +187,11 @@ final class Progress {
         return end;
     }
 
+    /** The last record that has been stored. It never waits for the place. */
+    HistoryEnd lastStored() {
+        return lastStored;
+    }
+
     /** Those that the last {@link #reload} found in the stream. */
     synchronized List<Gap> holes() {
         return holes;
@@ -207,6 +214,7 @@ final class Progress {
             awaitingOutput.put(sequence, timeNanos);
             save();
             end = new HistoryEnd(copy.timelines, sequence);
+            lastStored = end;
         }
     }
 

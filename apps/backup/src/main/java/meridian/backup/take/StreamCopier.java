@@ -120,9 +120,13 @@ final class StreamCopier implements AutoCloseable {
                         || lastSequence < wantedSequence
                         || System.nanoTime() - startNanos < patience.toNanos())) {
             if (reader.gone()) {
-                throw new BackupException("the backup lacks record " + (length == 0 ? lastSequence + 1 : firstSequence)
+                String lack = "the backup lacks record " + (length == 0 ? lastSequence + 1 : firstSequence)
                         + ", and the venue's stream now begins at " + reader.oldest()
-                        + ". Begin a new backup in another place");
+                        + ". Begin a new backup in another place";
+                if (wanted.through() != Long.MAX_VALUE) {
+                    throw new IOException(lack); // The next listing of the place may show no hole.
+                }
+                throw new BackupException(lack);
             }
             try {
                 readOn();

@@ -3,6 +3,7 @@ package meridian.replica.lineage;
 import java.nio.ByteBuffer;
 import meridian.stream.Verdict;
 import meridian.stream.block.Block;
+import meridian.stream.block.HistoryEnd;
 import meridian.stream.block.Timelines;
 
 /**
@@ -30,6 +31,10 @@ public record Stamp(long sequence, long digest, long timelineId) {
         return block.contains(sequence)
                 ? block.digest() != digest
                 : block.firstSequence() == sequence + 1 && block.previousDigest() != digest;
+    }
+
+    public HistoryEnd end() {
+        return HistoryEnd.at(timelineId, sequence);
     }
 
     public boolean isForeignTo(Timelines history) {

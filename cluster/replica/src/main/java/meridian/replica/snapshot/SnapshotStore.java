@@ -63,6 +63,19 @@ public final class SnapshotStore implements StampedFiles {
         return list(NAME);
     }
 
+    /** That of the newest snapshot whose stamp can be read. */
+    public Stamp newestStamp() {
+        long[] held = list();
+        for (int i = held.length - 1; i >= 0; i--) {
+            try {
+                return SnapshotTrailer.stampOf(file(held[i]));
+            } catch (IOException damagedOrRetired) {
+                // It is reported and replaced for its checksum.
+            }
+        }
+        return Stamp.EMPTY;
+    }
+
     /** What other replicas are told. Throws while a {@link LastState} may be about to join them. */
     public long[] offered() {
         if (deciding.get() > 0) {

@@ -1,33 +1,39 @@
 package meridian.sequencer.apply;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.protocol.links.Feed;
+import meridian.sequencer.apply.Sightings.Sighting;
 import meridian.sequencer.raft.RatisServer;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.StreamEnds;
 import meridian.stream.block.Block;
 import meridian.stream.block.HistoryEnd;
 import meridian.stream.block.Timelines;
+import meridian.stream.net.SightingReporter;
 import meridian.stream.net.Source;
 
 /**
  * Asks the relays how far the stream went, while no leader has survived to say so. A relay holds only what was committed, so
  * one that is beyond the best log proves a loss that the sequencers' disks may not show. One that is silent proves nothing. The
+ * {@link Sightings} of replicas and backups are held against the log in the same way. The
  * consensus thread reviews; any thread may ask for the finding.
  */
 public final class RelayCheck {
@@ -36,6 +42,9 @@ public final class RelayCheck {
 
     /** For a relay that neither answers nor refuses the connection. */
     private static final long PATIENCE_NANOS = 3_000_000_000L;
+
+    /** From the start of the process. Replicas and backups cannot be asked, but they dial several times in this. */
+    private static final long LISTENING_NANOS = 400_000_000;
 
     private static final Comparator<HistoryEnd> BY_SEQUENCE = Comparator.comparingLong(HistoryEnd::sequence);
 
@@ -55,6 +64,7 @@ public final class RelayCheck {
     private Set<String> votingSites = Set.of();
 
     private long neededSinceNanos;
+    private OptionalLong firstReviewNanos = OptionalLong.empty();
     private volatile Position checked;
     private CompletableFuture<Optional<LogEnd>> numbered;
     private volatile Finding finding;
@@ -66,6 +76,8 @@ public final class RelayCheck {
      * @param unproved the last record of each that has any beyond the log only in {@code stream-damaged}
      * @param anyForgetful whether one may have lost records that it had passed on
      * @param anyGivenUp whether one was passed over as one of the {@link LostRelays}
+     * @param sighting the furthest that is beyond both the log and every relay
+     * @param movedTo a voter at another site that the log does not know, and that vouched for the furthest relay's last block
      */
     public record Finding(
             LogEnd end,
@@ -76,15 +88,32 @@ public final class RelayCheck {
             boolean anySilentHere,
             Map<NodeConfig, Long> unproved,
             boolean anyForgetful,
-            boolean anyGivenUp) {
+            boolean anyGivenUp,
+            Optional<Sighting> sighting,
+            Optional<NodeConfig> movedTo) {
         public StreamEnds ends() {
-            return new StreamEnds(
-                    end.state().sequence(), relay.map(NodeConfig::id).orElse(0), relaySequence);
+            Sighting furthest =
+                    sighting.orElse(new Sighting(relay.map(NodeConfig::id).orElse(0), relaySequence));
+            return new StreamEnds(end.state().sequence(), furthest.senderId(), furthest.sequence());
         }
 
-        public Optional<String> shortfall() {
-            return relay.map(ahead -> ahead.name() + " holds records that this sequencer lacks, up to " + relaySequence
-                    + ", and its own log would end at " + end.state().sequence());
+        public boolean provesALoss() {
+            return relay.isPresent() || sighting.isPresent();
+        }
+
+        public Optional<String> shortfall(ClusterConfig cluster) {
+            return relay.map(ahead -> ahead.name() + " holds records that this sequencer lacks, up to " + relaySequence)
+                    .or(() -> sighting.map(
+                            seen -> nameOf(cluster, seen.senderId()) + " has seen records up to " + seen.sequence()))
+                    .map(lack -> lack + ", and its own log would end at "
+                            + end.state().sequence());
+        }
+
+        /** Why this site must not go on from its own disks, whatever is put back. */
+        public Optional<String> displacement() {
+            return movedTo.map(voter -> relay.orElseThrow().name() + " shows that " + voter.name()
+                    + " has become a voter since this disk's time, so the venue may be trading at " + voter.site()
+                    + ". Let the sites reach each other, or see docs/runbooks/losing-a-site.md");
         }
 
         public Optional<String> silence() {
@@ -125,6 +154,11 @@ public final class RelayCheck {
         hasArbiter = node.cluster().hasArbiter();
     }
 
+    /** Of a relay, or of the sender of a sighting. */
+    public static String nameOf(ClusterConfig cluster, int id) {
+        return cluster.node(id).map(NodeConfig::name).orElse(id == SightingReporter.BACKUP ? "a backup" : "node " + id);
+    }
+
     public LostRelays lost() {
         return lost;
     }
@@ -135,9 +169,20 @@ public final class RelayCheck {
                 .filter(found -> found.end().position().equals(last));
     }
 
+    /** See {@link Finding#displacement}. */
+    public Optional<String> displacement(Position last) {
+        return findingFor(last).flatMap(Finding::displacement);
+    }
+
     /** @param committed the newest timelines that this member or a peer of the same history has applied */
     public void review(RatisServer log, boolean needed, Timelines committed, long nowNanos) {
         lost.forgetThoseThatRejoin(network, committed, nowNanos);
+        if (firstReviewNanos.isEmpty()) {
+            firstReviewNanos = OptionalLong.of(nowNanos);
+        }
+        if (!needed) {
+            applier.sightings().forget();
+        }
         Position last = needed ? log.last() : null;
         if (last == null || !last.equals(checked)) {
             startOver(last, nowNanos);
@@ -175,13 +220,13 @@ public final class RelayCheck {
             neededSinceNanos = nowNanos - QUIET_NANOS;
             relays.forEach(relay -> sources.add(new Source(node.clock(), network, relay.peerAddress())));
         }
-        boolean anyAwaited = false;
+        boolean anyAwaited = nowNanos - firstReviewNanos.orElseThrow() < LISTENING_NANOS;
         boolean anyForgetful = false;
         boolean anyGivenUp = false;
         Map<NodeConfig, Long> damaged = new LinkedHashMap<>();
         for (int i = 0; i < sources.size(); i++) {
             Comparison comparison = compare(sources.get(i), end, nowNanos);
-            anyAwaited |= comparison == Comparison.AWAITED && isHere(relays.get(i));
+            anyAwaited |= comparison == Comparison.AWAITED;
             anyForgetful |= sources.get(i).mayHaveForgotten() && isHere(relays.get(i));
             if (comparison == Comparison.AHEAD) {
                 ahead.merge(relays.get(i), sources.get(i).end(), BinaryOperator.maxBy(BY_SEQUENCE));
@@ -200,17 +245,33 @@ public final class RelayCheck {
         ahead.entrySet().removeIf(relay -> isGivenUp(relay.getKey(), relay.getValue(), committed));
         if (finding != null || !anyAwaited || nowNanos - neededSinceNanos > PATIENCE_NANOS) {
             Optional<NodeConfig> furthest = ahead.keySet().stream().max(Comparator.comparing(ahead::get, BY_SEQUENCE));
+            long relaySequence =
+                    furthest.map(relay -> ahead.get(relay).sequence()).orElse(0L);
             finding = new Finding(
                     end,
                     furthest,
-                    furthest.map(relay -> ahead.get(relay).sequence()).orElse(0L),
+                    relaySequence,
                     Set.copyOf(ahead.keySet()),
                     relays.stream().filter(relay -> !answered.contains(relay)).toList(),
                     relays.stream().anyMatch(relay -> isHere(relay) && !answered.contains(relay)),
                     damaged,
                     !damaged.isEmpty() || anyForgetful,
-                    anyGivenUp);
+                    anyGivenUp,
+                    applier.sightings()
+                            .furthest(seen ->
+                                    !end.holds(seen) && !committed.hasGivenUp(seen) && seen.sequence() > relaySequence),
+                    furthest.flatMap(relay -> unknownVoterElsewhere(sources.get(relays.indexOf(relay)), end)));
         }
+    }
+
+    /** A relay's list can be one change behind, so a single such voter is enough. */
+    private Optional<NodeConfig> unknownVoterElsewhere(Source relay, LogEnd end) {
+        return Arrays.stream(relay.voters())
+                .filter(id -> !end.membership().contains(id))
+                .mapToObj(node.cluster()::node)
+                .flatMap(Optional::stream)
+                .filter(voter -> !voter.sharesASiteWith(node.config()))
+                .findFirst();
     }
 
     private boolean isHere(NodeConfig relay) {

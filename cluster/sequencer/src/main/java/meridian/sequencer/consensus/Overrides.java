@@ -103,7 +103,8 @@ public final class Overrides {
                     new BestLog(with(own, heard), with(own, survey.reportsSince(nowNanos - Consensus.FRESH_NANOS)));
             Optional<String> objection = guard.isTrusted()
                     ? Optional.empty()
-                    : best.objection(giveUpTo, this::nameOf)
+                    : relays.displacement(own.last())
+                            .or(() -> best.objection(giveUpTo, this::nameOf))
                             .or(() -> best.isBesideALeader() ? Optional.empty() : silentRelays(own, best, lostRelays));
             if (objection.isEmpty()) {
                 return new DeclaredEnd(override(own, heard, best.isBesideALeader(), lostRelays), best.lastSequence());
@@ -118,8 +119,9 @@ public final class Overrides {
 
     private Optional<String> silentRelays(Report own, BestLog best, Set<NodeConfig> lost) {
         return relays.findingFor(own.last())
-                .map(finding -> finding.objectionToGoingWithout(
-                        lost, best.lastSequence().orElse(0)))
+                .map(finding -> finding.displacement()
+                        .or(() -> finding.objectionToGoingWithout(
+                                lost, best.lastSequence().orElse(0))))
                 .orElse(Optional.of("it has yet to ask the relays how far the stream went. Give the command again"));
     }
 
@@ -146,7 +148,7 @@ public final class Overrides {
     }
 
     private String nameOf(int nodeId) {
-        return node.cluster().node(nodeId).map(NodeConfig::name).orElse("node " + nodeId);
+        return RelayCheck.nameOf(node.cluster(), nodeId);
     }
 
     /** The number at which the stream would end if this log were taken for history. Known only while nobody leads. */
@@ -199,7 +201,9 @@ public final class Overrides {
                 .filter(found -> found.relay().isPresent())
                 .orElseThrow(() -> new IOException("no relay is known to hold records that this sequencer lacks"));
         List<Integer> voters = finding.end().membership().voters();
-        if (!voters.contains(self)) {
+        if (finding.displacement().isPresent()) {
+            throw new IOException(finding.displacement().get());
+        } else if (!voters.contains(self)) {
             throw new IOException("this sequencer is not a member");
         }
         List<Report> heard = survey.awaitAnswers(MemberSteps.without(voters, List.of(self)));

@@ -56,12 +56,13 @@ public final class Readiness {
 
     public Optional<String> whyNotServing() {
         Optional<RelayCheck.Finding> finding = relays.findingFor(raft.last());
-        String shortfall =
-                finding.flatMap(RelayCheck.Finding::shortfall).map("; "::concat).orElse("");
+        String shortfall = finding.flatMap(found -> found.shortfall(node.cluster()))
+                .map("; "::concat)
+                .orElse("");
         String silence =
                 finding.flatMap(RelayCheck.Finding::silence).map("; "::concat).orElse("");
         // While it is in doubt whose history the best log has, the guard's advice could be to spread the wrong one.
-        Optional<String> doubt = forks.doubt();
+        Optional<String> doubt = forks.doubt().or(() -> finding.flatMap(RelayCheck.Finding::displacement));
         return whatItWaitsFor()
                 .or(this::whatItHasMissed)
                 .map(reason -> doubt.map(why -> guard.isTrusted() ? why + "; " + reason : why)

@@ -67,10 +67,15 @@ public record BestLog(List<Report> heard, List<Report> recent) {
         if (giveUpTo >= Math.max(1, relay.relaySequence())) {
             return Optional.empty();
         }
-        return Optional.of(nodeNames.apply(relay.relayId()) + " holds records up to " + relay.relaySequence()
+        boolean canBePutBack = recent.stream().noneMatch(report -> report.is(Flag.ONLY_SIGHTED));
+        return Optional.of(nodeNames.apply(relay.relayId()) + (canBePutBack ? " holds" : " has seen")
+                + " records up to " + relay.relaySequence()
                 + " that the best log lacks, and clients may have heard of them. That log is " + name + "'s"
                 + (end.isPresent() ? ", and ends at record " + end.getAsLong() : "")
-                + ". Restore them with `meridian put-back " + name + "`. To lose them for good, add --give-up-to "
+                + (canBePutBack
+                        ? ". Restore them with `meridian put-back " + name + "`"
+                        : ". No relay holds them, but a backup may")
+                + ". To lose them for good, add --give-up-to "
                 + relay.relaySequence());
     }
 

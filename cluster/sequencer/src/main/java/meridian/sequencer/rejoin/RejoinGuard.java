@@ -211,7 +211,8 @@ public final class RejoinGuard {
                     "every relay to answer, since any one may hold records that the sequencers' disks have lost. See the runbook for a lost quorum";
             return false;
         }
-        return leaderHeard || copiesHideNothing(membership, reports, intact);
+        return leaderHeard
+                || (copiesHideNothing(membership, reports, intact) && nobodyHasSeenMore(membership, reports));
     }
 
     /**
@@ -246,7 +247,9 @@ public final class RejoinGuard {
             return true;
         }
         Position best = mostAdvanced(reports).last();
-        List<Integer> behind = ids(reports, report -> report.last().equals(best) && report.is(Flag.RELAY_AHEAD));
+        List<Integer> behind = ids(
+                reports,
+                report -> report.last().equals(best) && report.is(Flag.RELAY_AHEAD) && !report.is(Flag.ONLY_SIGHTED));
         if (!behind.isEmpty()) {
             // One that has been removed may have a better log still, but could not spread it.
             int toAsk = reports.stream()
@@ -268,6 +271,19 @@ public final class RejoinGuard {
             return false;
         }
         return true;
+    }
+
+    /** Copies are the operator's own doing, and begin a timeline that says that records may be lost. Disks that look sound would not. */
+    private boolean nobodyHasSeenMore(Membership membership, List<Report> reports) {
+        Position best = mostAdvanced(reports).last();
+        if (Report.showARestore(membership, reports)
+                || ids(reports, report -> report.last().equals(best) && report.is(Flag.ONLY_SIGHTED))
+                        .isEmpty()) {
+            return true;
+        }
+        waitingFor =
+                "an operator: records beyond the best log have been seen, and no relay holds them. See the runbook for lost disks";
+        return false;
     }
 
     /**

@@ -94,7 +94,7 @@ public record Report(
         TIME_FROM_LOG,
         /** It has not compared the present end of its log with the relays, which it does only while nobody leads. */
         RELAYS_UNCHECKED,
-        /** A relay holds records that its log would not give. */
+        /** A relay holds records that its log would not give, or somebody has seen such records. */
         RELAY_AHEAD,
         /** Its process has applied a live leader's input, and has forgotten nothing since. */
         IN_TIMELINE,
@@ -113,7 +113,9 @@ public record Report(
         /** The cluster has an arbiter, and the venue is at another site than this member's. It takes no input, even if it leads. */
         AWAY_FROM_VENUE,
         /** The cluster has an arbiter, and the front ends and replicas that reach this member from its own site could give outcomes. */
-        SITE_COULD_TRADE
+        SITE_COULD_TRADE,
+        /** With {@link #RELAY_AHEAD}: no relay holds those records, and only a replica or a backup has seen them. */
+        ONLY_SIGHTED
     }
 
     public boolean is(Flag flag) {

@@ -12,6 +12,7 @@ import meridian.platform.Node;
 import meridian.platform.disk.DataFormat;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.Checkpoint;
+import meridian.sequencer.apply.RelayCheck;
 import meridian.sequencer.apply.RelayChoice;
 import meridian.sequencer.numbering.TimelineStart;
 import meridian.sequencer.raft.RaftMember;
@@ -41,6 +42,7 @@ public final class Standby {
     private final RaftMember raft;
     private final RejoinGuard guard;
     private final Applier applier;
+    private final RelayCheck relays;
     private final FollowedNumbers numbers;
     private final boolean hasArbiter;
     private final boolean isArbiter;
@@ -62,7 +64,8 @@ public final class Standby {
     /** Guarded by this. */
     private Checkpoint installing;
 
-    public Standby(Node node, RaftMember raft, RejoinGuard guard, Applier applier) {
+    public Standby(Node node, RaftMember raft, RejoinGuard guard, Applier applier, RelayCheck relays) {
+        this.relays = relays;
         this.node = node;
         this.raft = raft;
         this.guard = guard;
@@ -216,6 +219,7 @@ public final class Standby {
         List<Integer> members = raft.membership().everybody();
         // One that was down during a move has only heard of it, since nobody feeds its log any more.
         if (!standsBy
+                && relays.displacement(raft.last()).isEmpty()
                 && !isHeld()
                 && !raft.last().equals(Position.NONE)
                 && !members.isEmpty()

@@ -15,6 +15,11 @@ public record HistoryEnd(Timelines timelines, long sequence) {
         }
     }
 
+    /** For a record of which only the timeline is known. It can be held against a whole history, but not the other way round. */
+    public static HistoryEnd at(long timelineId, long sequence) {
+        return new HistoryEnd(Timelines.NONE.then(timelineId, sequence, 0), sequence);
+    }
+
     public long timelineId() {
         return timelines.currentId();
     }

@@ -118,6 +118,24 @@ public final class Feeder implements AutoCloseable {
         return current != NONE && sources[current].confirmation() == Confirmation.CURRENT;
     }
 
+    /** Those that the source names. For just after {@link #blockAt} has given a block. */
+    public int[] voters() {
+        return sources[current].voters();
+    }
+
+    /** A table that goes on from that one, from any relay that has had the sequencers' word for it since its start; or null. */
+    public Timelines timelinesBeyond(Timelines own, long nowNanos) {
+        for (Source source : sources) {
+            if (source.isAlive(nowNanos)
+                    && source.isConfirmed()
+                    && source.timelines().currentId() != own.currentId()
+                    && source.timelines().continues(own)) {
+                return source.timelines();
+            }
+        }
+        return null;
+    }
+
     /** The table of any relay, believed or not, that has the sequencers' word for it now; null if there is none. */
     public Timelines currentTimelines(long nowNanos) {
         for (Source source : sources) {

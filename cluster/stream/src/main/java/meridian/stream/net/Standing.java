@@ -2,6 +2,7 @@ package meridian.stream.net;
 
 import java.util.List;
 import meridian.protocol.links.Confirmation;
+import meridian.stream.block.HistoryEnd;
 import meridian.stream.block.Timelines;
 
 /** What a server's word is worth. Asked on the server's thread. */
@@ -9,7 +10,10 @@ public interface Standing {
     /** That of one who has no vote. */
     Standing NONE = new Fixed(List.of(), 0, false, Timelines.NONE);
 
-    /** The IDs, ascending, of the sequencers that vote as of {@link #appliedIndex}. Empty unless this node vouches for its stream and timelines. */
+    /**
+     * The IDs, ascending, of the sequencers that vote as of {@link #appliedIndex}. Empty unless this node vouches for its stream and timelines.
+     * A relay, which has no vote, names those that vouched for its last block.
+     */
     List<Integer> voters();
 
     /** The newest committed Raft entry that this node has applied. */
@@ -34,6 +38,9 @@ public interface Standing {
     default long unprovedSequence() {
         return 0;
     }
+
+    /** A {@link SightingReporter} says how far it knows the history to have gone. */
+    default void onSighting(int senderId, HistoryEnd seen) {}
 
     record Fixed(List<Integer> voters, long appliedIndex, boolean leads, Timelines timelines) implements Standing {}
 }

@@ -84,6 +84,10 @@ final class Quorum implements AutoCloseable {
         return Math.min(voters.majority(), majorityHere);
     }
 
+    int[] voters() {
+        return voters.ids();
+    }
+
     /** The table that a majority reports at this moment, or null. */
     Timelines agreedTimelines(long nowNanos) {
         for (int i = 0; i < sources.length; i++) {

@@ -42,6 +42,7 @@ final class Upstream implements Standing, AutoCloseable {
     private final Node node;
     private final StreamLog log;
     private final RelayTimelines table;
+    private final LastVoters lastVoters;
     private final Recollection recollection;
     private final long startedNanos;
     private final boolean isRoot;
@@ -75,6 +76,7 @@ final class Upstream implements Standing, AutoCloseable {
         this.log = log;
         this.recollection = recollection;
         this.table = new RelayTimelines(node, log);
+        this.lastVoters = new LastVoters(node.config().directory());
         this.isRoot = place.isRoot();
         this.sequencers = new Quorum(node, network);
         this.withinSite = feederOf(network, Stream.concat(place.upstream().stream(), place.others().stream()));
@@ -144,7 +146,7 @@ final class Upstream implements Standing, AutoCloseable {
             return null;
         }
         if (block != null) {
-
+            lastVoters.set(sequencers.voters());
             return block;
         }
         block = relays.blockAt(nextSequence, nowNanos);
@@ -153,8 +155,9 @@ final class Upstream implements Standing, AutoCloseable {
             relays.distrust(nowNanos);
             return null;
         }
-        if (block != null && relays.isSourceCurrent()) {
-            passedOnNanos = nowNanos;
+        if (block != null) {
+            lastVoters.set(relays.voters());
+            passedOnNanos = relays.isSourceCurrent() ? nowNanos : passedOnNanos;
         }
         return block;
     }
@@ -169,6 +172,10 @@ final class Upstream implements Standing, AutoCloseable {
         Timelines agreed = sequencers.agreedTimelines(nowNanos);
         Timelines told = agreed != null ? agreed : relays.currentTimelines(nowNanos);
         boolean confirmed = confirmation != Confirmation.NONE;
+        if (told == null && confirmed) {
+            // It is serving its records, so it must stop as soon as anybody knows that they were given up.
+            told = relays.timelinesBeyond(table.get(), nowNanos);
+        }
         boolean isNews =
                 told != null && (!confirmed || told.currentId() != table.get().currentId());
         // A site that has been superseded may run on until it hears of that.
@@ -316,7 +323,7 @@ final class Upstream implements Standing, AutoCloseable {
 
     @Override
     public List<Integer> voters() {
-        return List.of();
+        return lastVoters.get();
     }
 
     @Override

@@ -85,6 +85,11 @@ final class Voters {
         return listed[sequencer] && sources[sequencer].voters().length > 0;
     }
 
+    /** The array never changes. */
+    int[] ids() {
+        return ids;
+    }
+
     int majority() {
         return majorityOf(ids);
     }

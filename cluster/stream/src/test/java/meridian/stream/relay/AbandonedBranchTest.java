@@ -53,6 +53,32 @@ class AbandonedBranchTest {
     }
 
     @Test
+    void withNoSequencerInReachItTakesTheWordOfARelayThatHasHeardOfTheLoss() {
+        try (var cluster = new StreamCluster(directory, 3, 2)) {
+            cluster.node("matching-1").isolate(true);
+            cluster.commit(5_000);
+            cluster.awaitRelay("relay-1");
+            cluster.awaitRelay("relay-2");
+            cluster.node("relay-1").isolate(true);
+            cluster.beginTimelineAfter(1_000);
+            cluster.awaitEvent("relay-2", "stream_abandoned");
+            cluster.stop("sequencer-1", "sequencer-2", "sequencer-3");
+            cluster.await(
+                    "relay-2 to be alone",
+                    () -> cluster.node("relay-2")
+                            .admin()
+                            .status()
+                            .get("timeline_current")
+                            .equals(0));
+
+            cluster.node("relay-1").isolate(false);
+
+            cluster.awaitEvent("relay-1", "stream_abandoned");
+            assertThat(cluster.number("relay-1", "sequence")).isEqualTo(1_000);
+        }
+    }
+
+    @Test
     void itsArchiveLosesThemTooButNothingElse() throws IOException {
         try (var cluster = new StreamCluster(StreamCluster.layout(directory, 3, 1)
                 .set(Setting.ARCHIVE_STREAM, 1)
