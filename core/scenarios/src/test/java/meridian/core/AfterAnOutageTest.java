@@ -19,7 +19,6 @@ class AfterAnOutageTest {
     private final Exchange exchange = new Exchange(2);
     private final Sender send = exchange.send;
     private final Trader alice = exchange.trader(SPOT, 100_000);
-    private final Trader bob = exchange.trader(SPOT, 100_000);
 
     @Test
     void anOrderOfAnEarlierLoginIsNotToldThatItsDeadlineHasPassed() {
