@@ -425,6 +425,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [851](851-removing-the-unsafe-ways.md) Unsafe ways are removed, and doubt is not called a loss
 - [910](910-the-arbiter-is-a-voter.md) The arbiter is a voter, and there is no lease
 - [911](911-a-bounded-loss.md) A bounded loss for sites that are far apart
+- [930](930-a-restored-venue-waits-for-its-operator.md) A restored venue waits for its operator
+- [931](931-doubtful-clocks-hold-the-books.md) Doubtful clocks hold the books
+- [932](932-who-knows-better.md) Who knows better than an old disk
 - [940](940-key-identifiers-without-a-new-authority.md) Key identifiers without a new authority
 - [941](941-starting-a-key-update.md) Starting a KeyUpdate
 - [942](942-what-the-banner-knows.md) What the console's banner knows
@@ -472,7 +475,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
 - [K22](bugs/K22-a-reboot-while-another-is-dead.md) With one sequencer of three dead, rebooting the machine of another stops trading until an operator acts, and a wiped one leaves no margin while it catches up
 - [K37](bugs/K37-pauses-of-the-whole-venue.md) Several things pause the whole venue, and sessions never return to a restarted front end
-- [KC1](bugs/KC1-one-wild-clock-expired-orders.md) One wild clock at a restart expired orders hours early
 - [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
 - [M12](bugs/M12-one-wrong-feed-of-three.md) One wrong price feed of three could set the mark, or stop liquidation
 - [O7, O14, P5, K29, L3](bugs/O7-waits-had-no-bound.md) Waits grew for as long as an overload or an outage lasted
@@ -498,11 +500,15 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [KD2](bugs/KD2-the-new-column-waited-behind-a-dump.md) The history's new column waited behind a dump, and blocked every reader
 - [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
-- [SY1](bugs/SY1-a-put-back-at-the-site-that-a-move-had-left.md) A put-back at the site that a move had left displaced the venue
 - [CY1](bugs/CY1-a-plain-stop-loss-went-with-other-plain-orders.md) A stop-loss that is not reduce-only was cancelled with other plain orders
 
 ### Fixed
 
+- [KN10](bugs/KN10-a-restore-revived-a-revoked-key.md) A restore revived a revoked key
+- [KN11](bugs/KN11-a-bad-read-ended-the-backup.md) One bad read of its place ended a continuous backup
+- [HS1](bugs/HS1-a-reader-left-a-front-end-that-had-recovered.md) A reader gave up its login for the front end that it was at
+- [SY1](bugs/SY1-a-put-back-at-the-site-that-a-move-had-left.md) A put-back at the site that a move had left displaced the venue
+- [KC1](bugs/KC1-one-wild-clock-expired-orders.md) One wild clock at a restart expired orders hours early
 - [LT1](bugs/LT1-slow-links-starve-an-overloaded-venue.md) Slow links to the replicas leave an overloaded venue half idle
 - [P22](bugs/P22-late-at-the-start-of-a-flood.md) A session that kept its window waited over 2 s at the start of a flood
 - [K31](bugs/K31-a-late-role-overfills-its-ring.md) A burst closed a role in both its replicas when their threads were 50 ms late
