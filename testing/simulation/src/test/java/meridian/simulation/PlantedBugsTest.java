@@ -45,7 +45,7 @@ class PlantedBugsTest {
         ONE_SEQUENCER_IS_ENOUGH(
                 "cluster/stream",
                 "stream/relay/Quorum",
-                "digest()) >= majority",
+                "digest()) >= needed",
                 "digest()) >= 1",
                 "the sequencers' history"),
         /** Not from the start, or the copy of the first login would end the run before any response is doubled. */
