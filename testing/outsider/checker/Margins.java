@@ -63,8 +63,9 @@ final class Margins {
         int first = applied;
         while (applied < events.size() && events.get(applied).sequence() <= sequence) applied++;
         List<Event> record = new ArrayList<>();
+        boolean acceptsClose = events.subList(first, applied).stream().anyMatch(this::acceptsClose);
         for (Event event : events.subList(first, applied)) {
-            if (makesWay(event)) apply(event);
+            if (fromSix(event) ? acceptsClose && givesWay(event) : makesWay(event)) apply(event);
             else record.add(event);
         }
         for (Event event : record) if (Bytes.template(event.message) == Bytes.FILLED && Bytes.i64(event.message, 24) != 0) of(event.session).lastTraded = sequence;
@@ -73,7 +74,19 @@ final class Margins {
         record.forEach(this::apply);
     }
 
-    /** A close is judged without the plain orders that are cancelled for it. */
+    private static boolean fromSix(Event event) { return Bytes.i16(event.message, -2) >= 6; }
+
+    private boolean acceptsClose(Event event) {
+        return Bytes.template(event.message) == Bytes.ACCEPTED && Bytes.isReduceOnly(request(event.session, Bytes.i64(event.message, 16)));
+    }
+
+    /** From version 6, a close is judged without any of the excess, which is cancelled or reduced before it is accepted. */
+    private static boolean givesWay(Event event) {
+        int template = Bytes.template(event.message);
+        return template == Bytes.REPLACED || template == Bytes.CANCELLED && Bytes.u8(event.message, 40) == TO_MAKE_WAY;
+    }
+
+    /** In version 5, a close is judged without the plain orders that are cancelled for it. */
     private boolean makesWay(Event event) {
         if (Bytes.template(event.message) != Bytes.CANCELLED || Bytes.u8(event.message, 40) != TO_MAKE_WAY) return false;
         Order order = of(event.session).orders.get(List.of((long) event.session, Bytes.i64(event.message, 24)));
@@ -144,9 +157,17 @@ final class Margins {
         boolean covered = equity(id) - order.hold() >= required(id, true);
         open[order.side] -= counted;
         boolean mayClose = counted == 0 && order.hold() <= margin(order.book, order.open, Market.MAINTENANCE_BPS) && equity(id) - (mayRest ? order.hold() : 0) >= required(id, false);
+        boolean withinBudget = fromSix(event) && counted == 0 && !mayRest && equity(id) >= required(id, false) && order.hold() <= budget(id, order);
         checker.findings.count(accepted ? "orders with enough margin" : "orders without", 1);
-        // Cover does not help a closing order while an index is not trusted, which is not followed here.
-        if (accepted ? !covered && !mayClose : mayClose || covered && counted != 0) report("wrong-margin", event);
+        // Neither cover nor a budget helps a closing order while an index is not trusted, which is not followed here.
+        if (accepted ? !covered && !mayClose && !withinBudget : mayClose || covered && counted != 0) report("wrong-margin", event);
+    }
+
+    /** Of a close that may not rest. */
+    private long budget(int id, Order order) {
+        long exposure = exposure(id, order.book);
+        return Math.min(equity(id) - required(id, false) + margin(order.book, order.open, rate(Market.MAINTENANCE_BPS, exposure)),
+                Math.max(0, equity(id) - required(id, true)) + margin(order.book, order.open, rate(Market.INITIAL_BPS, exposure)));
     }
 
     private void report(String check, Event event) {
@@ -199,11 +220,17 @@ final class Margins {
     long required(int id, boolean initial) {
         long sum = 0;
         for (int book = market.spotBooks + 1; book <= market.books(); book++) {
-            long size = position(id, book)[0];
-            long[] open = of(id).open[place(book)];
-            long exposure = Math.max(open[BUY] + Math.max(size, 0), open[3 - BUY] + Math.max(-size, 0)), tier = Math.min(18, (exposure - 1) / Market.TIER);
-            sum += margin(book, exposure, (initial ? Market.INITIAL_BPS : Market.MAINTENANCE_BPS) * (2 + tier) / 2);
+            long exposure = exposure(id, book);
+            sum += margin(book, exposure, rate(initial ? Market.INITIAL_BPS : Market.MAINTENANCE_BPS, exposure));
         }
         return sum;
     }
+
+    private long exposure(int id, int book) {
+        long size = position(id, book)[0];
+        long[] open = of(id).open[place(book)];
+        return Math.max(open[BUY] + Math.max(size, 0), open[3 - BUY] + Math.max(-size, 0));
+    }
+
+    private static long rate(long listedBps, long exposure) { return listedBps * (2 + Math.min(18, (exposure - 1) / Market.TIER)) / 2; }
 }

@@ -217,7 +217,7 @@ class KnownAttacksTest {
         duster.sells(1).reduceOnly().at(MARK);
         duster.isRefused(RejectReason.NotionalTooSmall);
         duster.sells(1).reduceOnly().atMarket();
-        duster.hears("accepted #4: Sell 1 at 5850000", "cancelled #4: 1 Unfilled");
+        duster.hears("accepted #4: Sell 1 at 5400000", "cancelled #4: 1 Unfilled");
     }
 
     @Test
@@ -233,7 +233,7 @@ class KnownAttacksTest {
     }
 
     @Test
-    void aCounterpartyNeverPaysMoreThanTheShortfall() {
+    void aBankruptAccountKeepsNoneOfWhatACounterpartyPaysBeyondTheShortfall() {
         Trader loser = trader(60_301);
         maker.sells(10 * COIN).at(MARK);
         loser.buys(10 * COIN).at(MARK);
@@ -243,7 +243,9 @@ class KnownAttacksTest {
         loser.isLiquidated(maker);
 
         assertThat(loser.margin().equity()).isZero();
-        assertThat(exchange.core.insuranceFund()).isEqualTo(-1);
+        assertThat(exchange.core.insuranceFund())
+                .as("a cent on each coin, less the atom that was missing")
+                .isEqualTo(10 * USD / 100 - 1);
     }
 
     @Test

@@ -16,13 +16,18 @@ import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Sender;
 import meridian.core.trading.Liquidations;
 import meridian.protocol.OutputHandler;
+import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TriggerKind;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** The liquidation of an account that has more orders than one record cancels. The reference model must agree on each record. */
+/** The liquidation and the stop-losses of an account that has more orders than one record cancels. The reference model must agree on each record. */
 class ManyOrdersTest {
     private static final int BOOK = 1;
     private static final int OTHER_BOOK = 2;
@@ -238,6 +243,64 @@ class ManyOrdersTest {
         }
         assertThat(model.missingMoney()).isEmpty();
         Exchange.checkInvariants(core);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"Buy", "Sell"})
+    void ordersBeyondTheFirstTenThousandDoNotBlockAStopLoss(Side many) throws IOException {
+        send.deposit(TRADER, DOLLARS, INITIAL);
+        pileUp(BOOK, many, many == Side.Buy ? 9_000 : 11_000, 21_000);
+        order(TRADER, BOOK, Side.Sell, 11_000, SIZE);
+        order(MAKER, BOOK, Side.Buy, 9_800, SIZE);
+        stopLoss(Flag.Yes, 9_900, 9_800, SIZE);
+
+        send.index(BOOK, 9_900);
+        expect(SIZE, 11_002);
+        restored = Cores.copy(core);
+        send.tick();
+        send.tick();
+
+        expect(0, many == Side.Buy ? 1_000 : 0);
+        assertThat(restored.chain()).isEqualTo(core.chain());
+    }
+
+    @Test
+    void anOfferBeyondThemGoesBeforeAStopLossAmongThem() {
+        send.deposit(TRADER, DOLLARS, INITIAL);
+        stopLoss(Flag.No, 9_950, 9_950, SIZE / 2);
+        send.index(BOOK, 9_950);
+        pileUp(BOOK, Side.Buy, 9_000, 10_000);
+        order(TRADER, BOOK, Side.Sell, 11_000, 10);
+        stopLoss(Flag.Yes, 9_900, 9_900, SIZE / 2);
+
+        send.index(BOOK, 9_900);
+        send.tick();
+
+        assertThat(core.levels(BOOK, Side.Sell, 10))
+                .containsExactly(Exchange.level(SIZE / 2, 9_900), Exchange.level(SIZE / 2, 9_950));
+    }
+
+    @Test
+    void aStopOutsideTheBandClearsNoneOfThem() {
+        pileUp(BOOK, Side.Sell, 11_000, 10_001);
+        stopLoss(Flag.Yes, 9_990, 1, SIZE);
+
+        send.index(BOOK, 9_990);
+
+        expect(SIZE, 10_001);
+    }
+
+    private void stopLoss(Flag reduceOnly, long trigger, long price, long quantity) {
+        new ExtendedOrderEncoder()
+                .wrapAndApplyHeader(
+                        send.order(BOOK, Side.Sell, price, quantity)
+                                .reduceOnly(reduceOnly)
+                                .buffer(),
+                        0,
+                        new MessageHeaderEncoder())
+                .triggerKind(TriggerKind.Stop)
+                .triggerPrice(trigger);
+        send.request(TRADER);
     }
 
     private void liquidate(int book, int... counterparties) {

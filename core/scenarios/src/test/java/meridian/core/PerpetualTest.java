@@ -37,7 +37,7 @@ class PerpetualTest {
 
         alice.hears(
                 "accepted #4: Sell 1 at 100",
-                "cancelled #3: 100 ReduceOnly",
+                "replaced #3: 99 open at 110, kept place Yes",
                 "filled #4: 1 at 100 as Taker, 0 open, fee 0");
     }
 
@@ -63,7 +63,7 @@ class PerpetualTest {
         alice.isRefused(RejectReason.InsufficientMargin);
 
         alice.sells(100).atMarket();
-        alice.hears("accepted #3: Sell 100 at 92", "filled #3: 100 at 92 as Taker, 0 open, fee 0");
+        alice.hears("accepted #3: Sell 100 at 89", "filled #3: 100 at 92 as Taker, 0 open, fee 0");
     }
 
     @Test

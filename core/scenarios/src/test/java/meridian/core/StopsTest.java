@@ -46,7 +46,7 @@ class StopsTest {
 
         send.index(PERPETUAL, 98);
 
-        alice.hears("triggered #2: 10 at 96, refusal 0", "filled #2: 10 at 97 as Taker, 0 open, fee 0");
+        alice.hears("triggered #2: 10 at 79, refusal 0", "filled #2: 10 at 97 as Taker, 0 open, fee 0");
         assertThat(exchange.core.openOrders()).isZero();
     }
 
@@ -115,7 +115,7 @@ class StopsTest {
         alice.hears("cancelled #4: 6 ReduceOnly", "triggered #2: 6 at 98, refusal 0");
 
         alice.sells(1).at(110);
-        alice.hears("accepted #5: Sell 1 at 110", "cancelled #2: 6 ReduceOnly");
+        alice.hears("accepted #5: Sell 1 at 110", "replaced #2: 5 open at 98, kept place Yes");
     }
 
     @Test
@@ -178,8 +178,8 @@ class StopsTest {
     void aStopLossOutlivesAPartnerThatTheVenueCancels() {
         long profit = alice.sells(10).reduceOnly().at(110);
         alice.sells(10).stop(95).pairedWith(profit).at(95);
-        alice.sells(1).at(111);
-        alice.hears("accepted #4: Sell 1 at 111", "cancelled #2: 10 ReduceOnly");
+        alice.sells(10).at(111);
+        alice.hears("accepted #4: Sell 10 at 111", "cancelled #2: 10 ReduceOnly");
 
         send.index(PERPETUAL, 95);
 
@@ -243,9 +243,6 @@ class StopsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "CY1: plain orders go before reduce-only ones that fit",
-            withExceptions = AssertionError.class)
     void itAlsoOutlastsAReduceOnlyOrderToTakeProfit() {
         alice.sells(1).reduceOnly().at(110);
         alice.sells(5).stop(99).at(99);
@@ -354,13 +351,13 @@ class StopsTest {
     @Test
     void aCancelJustBeforeARefusalIsForTheStopBeforeIt() {
         alice.sells(10).reduceOnly().at(110);
-        alice.sells(1).stop(99).at(105);
+        alice.sells(10).stop(99).at(105);
         alice.sells(10).reduceOnly().stop(98).at(50);
 
         send.index(PERPETUAL, 98);
 
         alice.hears(
-                "triggered #3: 1 at 105, refusal 0",
+                "triggered #3: 10 at 105, refusal 0",
                 "cancelled #2: 10 ReduceOnly",
                 "triggered #4: 10 at 50, refusal " + RejectReason.OutsidePriceBand.value(),
                 "cancelled #4: 10 TriggerRefused");
@@ -378,14 +375,19 @@ class StopsTest {
     }
 
     @Test
-    void anOrderToTakeProfitDoesNotWidenAStopLossesLimit() {
-        alice.sells(1).at(110);
-        alice.sells(10).reduceOnly().stop(99).atMarket();
-        bob.buys(10).at(90);
+    void inVersionFiveAnOrderToTakeProfitDoesNotWidenAStopLossesLimit() {
+        Exchange earlier = Exchange.foundedOn(5);
+        Trader holder = earlier.trader(PERPETUAL, 10_000);
+        Trader maker = earlier.trader(PERPETUAL, 1_000_000);
+        maker.sells(10).at(100);
+        holder.buys(10).at(100);
+        holder.sells(1).at(110);
+        holder.sells(10).reduceOnly().stop(99).atMarket();
+        maker.buys(10).at(90);
 
-        send.index(PERPETUAL, 99);
+        earlier.send.index(PERPETUAL, 99);
 
-        exchange.expectBids(PERPETUAL, level(10, 90));
+        earlier.expectBids(PERPETUAL, level(10, 90));
     }
 
     @ParameterizedTest
@@ -401,7 +403,7 @@ class StopsTest {
         exchange.expectAsks(PERPETUAL, level(5, 98), level(5, 99));
 
         alice.sells(1).at(105);
-        exchange.expectAsks(PERPETUAL, level(5, 98), level(1, 105));
+        exchange.expectAsks(PERPETUAL, level(5, 98), level(4, 99), level(1, 105));
     }
 
     @Test
@@ -417,7 +419,7 @@ class StopsTest {
         exchange.expectAsks(PERPETUAL, level(5, 98), level(5, 101));
 
         send.index(PERPETUAL, 97);
-        exchange.expectAsks(PERPETUAL, level(2, 97), level(5, 98));
+        exchange.expectAsks(PERPETUAL, level(2, 97), level(5, 98), level(3, 101));
     }
 
     @Test

@@ -211,7 +211,7 @@ class UntrustedPricesTest {
         trader.isRefused(RejectReason.InsufficientMargin);
 
         trader.on(OTHER).sells(COIN).atMarket();
-        trader.hears("accepted #5: Sell 10000 at 5850000", "cancelled #5: 10000 Unfilled");
+        trader.hears("accepted #5: Sell 10000 at 5700000", "cancelled #5: 10000 Unfilled");
     }
 
     @Test

@@ -87,7 +87,8 @@ public final class BookSide {
         return edgeAt(Arithmetic.bps(instrument.referencePrice(), distanceBps));
     }
 
-    private long edgeAt(long reach) {
+    /** The same for a distance in units of price. */
+    public long edgeAt(long reach) {
         long tick = instrument.tickSize();
         long price = instrument.referencePrice() + signed(reach) + sells() * (tick - 1);
         return instrument.clampPrice(price / tick * tick);

@@ -12,6 +12,10 @@ final class OldestFirst {
         return size;
     }
 
+    void clear() {
+        size = 0;
+    }
+
     void push(long orderId, int row) {
         if (size == rows.length) {
             orderIds = Arrays.copyOf(orderIds, 2 * size);

@@ -97,6 +97,11 @@ public final class Position extends AccountCursor {
         return Math.max(0, side.signed(reduceOnly()));
     }
 
+    /** The rest. */
+    public long plain(BookSide side) {
+        return open(side) - reducing(side);
+    }
+
     /** How much an order on this side could close. */
     public long opposite(BookSide side) {
         return Math.max(0, -side.signed(size()));

@@ -196,6 +196,13 @@ public abstract class Terms extends Cursor {
         return Arithmetic.floor(amount, get(DIVISOR), quantity * get(MULTIPLIER));
     }
 
+    /** The same rounded up, and at most the highest price. */
+    public long priceCovering(long amount, long quantity) {
+        return amount >= up(maxPrice(), quantity)
+                ? maxPrice()
+                : Arithmetic.ceil(amount, get(DIVISOR), quantity * get(MULTIPLIER));
+    }
+
     /** The quantity that is worth this amount at a price, rounded down. */
     public long quantityFor(long amount, long price) {
         return Arithmetic.floor(amount, get(DIVISOR), price * get(MULTIPLIER));

@@ -9,7 +9,6 @@ import meridian.core.state.Instrument;
 import meridian.core.state.OpenOrders;
 import meridian.core.state.Order;
 import meridian.core.state.Pairs;
-import meridian.core.state.Position;
 import meridian.core.state.Selection;
 import meridian.core.state.State;
 import meridian.core.state.Tags;
@@ -26,6 +25,8 @@ import meridian.protocol.sbe.RejectReason;
 public final class Cancels {
     private static final Predicate<Order> EVERY_ORDER = order -> true;
 
+    final Trimming trimming;
+
     private final OpenOrders openOrders;
     private final Version version;
     private final Pairs pairs;
@@ -36,7 +37,6 @@ public final class Cancels {
     private final Output output;
     private final Ticket selected;
     private final Selection selection;
-    private final FurthestReduceOnly furthest;
 
     Cancels(State state, Risk risk, Output output) {
         this.openOrders = state.openOrders;
@@ -49,7 +49,7 @@ public final class Cancels {
         this.output = output;
         this.selected = new Ticket(state);
         this.selection = new Selection(state);
-        this.furthest = new FurthestReduceOnly(state);
+        this.trimming = new Trimming(state, this);
     }
 
     /** The ticket holds only the sender's session and account so far. */
@@ -96,32 +96,22 @@ public final class Cancels {
         cancelSelection(CancelReason.RulesChanged);
     }
 
-    /** Makes way for an order that is about to be matched. */
-    void trim(Ticket incoming) {
-        if (incoming.instrument().isPerpetual()) {
-            trim(incoming.account, incoming.position, incoming.side(), CancelReason.ReduceOnly);
+    /** Reduces a resting order, unasked by its session, or cancels it if nothing is to be left. */
+    void cutTo(Ticket ticket, long open, CancelReason reason) {
+        if (open == 0) {
+            cancel(ticket, Responses.UNSOLICITED, reason);
+        } else {
+            reduceInPlace(ticket, Responses.UNSOLICITED, open);
         }
     }
 
-    /** Reduce-only orders may rest only while all the orders on their side together could do no more than close. */
-    void trim(Account account, Position position, BookSide side, CancelReason reason) {
-        if (position.reducing(side) > 0 && position.open(side) > position.opposite(side)) {
-            if (version.active() >= 5) {
-                furthestFirst(account, position, side, reason);
-            } else {
-                reduceOnly(account, side, reason);
-            }
+    void reduceInPlace(Ticket ticket, long clientOrderId, long open) {
+        risk.setOpen(ticket, open);
+        output.responses().replaced(ticket, clientOrderId, true);
+        if (open < ticket.order.shown()) {
+            withdraw(ticket, ticket.order.shown() - open);
         }
-    }
-
-    private void furthestFirst(Account account, Position position, BookSide side, CancelReason reason) {
-        // The position's row can go with its last order.
-        long excess = position.open(side) - position.opposite(side);
-        for (int row; excess > 0 && (row = furthest.of(account, side)) != Table.NONE; ) {
-            selected.pickUp(row);
-            excess -= selected.order.open();
-            cancel(selected, Responses.UNSOLICITED, reason);
-        }
+        ticket.order.save();
     }
 
     /** For a side on which the account has such orders. */

@@ -17,6 +17,9 @@ import meridian.protocol.sbe.Side;
 
 /** The venue's order for one position of an account in liquidation: its limit, how much it needs, and the penalty. */
 final class Closeout {
+    /** A bid this near the mark is the market, even on a book where that is most of the maintenance margin. */
+    private static final int ORDINARY_SLIPPAGE_BPS = 100;
+
     final Ticket ticket;
     final LongUnaryOperator wanted = this::wantedAt;
 
@@ -28,6 +31,8 @@ final class Closeout {
 
     private final Totals totals = new Totals();
     private long room;
+    private long conceded;
+    private boolean tight;
 
     Closeout(State state, Responses responses) {
         this.responses = responses;
@@ -44,7 +49,13 @@ final class Closeout {
         others.copy(exact);
         others.countAlone(perpetual, ticket.position, -1);
         room = room(perpetual, exact);
-        ticket.order.setPrice(perpetual.clampPrice(perpetual.referencePrice() + Sides.signed(side, room)));
+        conceded = 0;
+        ticket.order.setPrice(limitAt(room));
+    }
+
+    private long limitAt(long distance) {
+        return ticket.instrument()
+                .clampPrice(ticket.instrument().referencePrice() + ticket.side().signed(distance));
     }
 
     void end() {
@@ -58,6 +69,15 @@ final class Closeout {
         return room >= 0 ? 0 : Math.max(0, -room(ticket.instrument(), totals()));
     }
 
+    /** Whether the account and the fund can pay for the position at the mark, but not for any rounding. */
+    boolean isTight() {
+        return tight;
+    }
+
+    void onDeleveraged(long price, long quantity) {
+        conceded += ticket.instrument().up(Math.abs(price - ticket.instrument().referencePrice()), quantity);
+    }
+
     boolean isUrgent() {
         return totals().isUrgent();
     }
@@ -66,10 +86,13 @@ final class Closeout {
     long penalty() {
         Instrument perpetual = ticket.instrument();
         Order order = ticket.order;
+        long limit = limitAt(Math.min(room, bps(perpetual.referencePrice(), twoFifthsBps(perpetual))));
         long gained = order.side() == Side.Sell
-                ? order.filledValue() - perpetual.up(order.price(), order.filled())
-                : perpetual.down(order.price(), order.filled()) - order.filledValue();
-        return Math.max(0, Math.min(fee(), Math.min(gained, totals().equity())));
+                ? order.filledValue() - perpetual.up(limit, order.filled())
+                : perpetual.down(limit, order.filled()) - order.filledValue();
+        // A concession is rounded up to a whole price, and what that leaves over is not the account's.
+        long due = Math.max(Math.min(fee(), gained), state.version.active() >= 6 ? conceded : 0);
+        return Math.max(0, Math.min(due, totals().equity()));
     }
 
     /** Just enough to bring the account a quarter of the way from maintenance to initial margin, if it trades at this price. */
@@ -81,7 +104,7 @@ final class Closeout {
         if (missing <= 0 || size == 0) {
             return 0;
         }
-        if (now.equity() < 0) {
+        if (now.equity() < 0 || tight) {
             return size;
         }
         long mark = perpetual.referencePrice();
@@ -98,21 +121,44 @@ final class Closeout {
 
     /** What the order may give away on each unit, against the mark. It is negative if the fund cannot pay the shortfall. */
     private long room(Instrument perpetual, Totals exact) {
+        boolean fromSix = state.version.active() >= 6;
         long equity = equityForRoom(exact.equity());
         long withFund = equity + Math.max(0, state.venue.insuranceFund());
-        if (equity >= 0) {
-            return share(
-                    perpetual,
-                    exact,
-                    Math.max(0, equity - perpetual.slack()),
-                    2 * perpetual.maintenanceMarginBps() / 5);
+        long spare = withFund - (fromSix ? perpetual.slack() : 0);
+        tight = spare < 0 && withFund >= 0;
+        if (spare < 0) {
+            return tight ? 0 : -unpaidOnAUnit(perpetual, exact, -withFund);
         }
-        if (withFund >= 0) {
-            return share(perpetual, exact, Math.min(-equity, withFund), perpetual.maintenanceMarginBps() / 5);
+        int listedBps = perpetual.maintenanceMarginBps();
+        if (equity < 0) {
+            return share(perpetual, exact, Math.min(-equity, spare), listedBps, listedBps / 5);
         }
-        long loss = Math.max(0, -ticket.position.unrealised(perpetual));
-        long unpaid = loss == 0 ? 0 : floor(Math.min(exact.losses(), -withFund), loss, exact.losses());
-        return -Math.min(perpetual.maxPrice(), perpetual.priceOf(unpaid, ticket.order.open()));
+        long own = Math.max(0, equity - perpetual.slack());
+        return fromSix
+                ? share(
+                        perpetual,
+                        exact,
+                        own,
+                        MarginRates.maintenanceBps(perpetual, ticket.order.open()),
+                        Math.max(ORDINARY_SLIPPAGE_BPS, twoFifthsBps(perpetual)))
+                : share(perpetual, exact, own, listedBps, twoFifthsBps(perpetual));
+    }
+
+    /** The positions that have lost share it. From version 6 every rounding is up, since what is left over falls on an empty fund. */
+    private long unpaidOnAUnit(Instrument perpetual, Totals exact, long unpaid) {
+        long loss = -ticket.position.unrealised(perpetual);
+        if (loss <= 0) {
+            return 0;
+        }
+        long shared = Math.min(exact.losses(), unpaid);
+        long size = ticket.order.open();
+        return state.version.active() >= 6
+                ? perpetual.priceCovering(ceil(shared, loss, exact.losses()) + perpetual.slack(), size)
+                : Math.min(perpetual.maxPrice(), perpetual.priceOf(floor(shared, loss, exact.losses()), size));
+    }
+
+    private static long twoFifthsBps(Instrument perpetual) {
+        return 2 * perpetual.maintenanceMarginBps() / 5;
     }
 
     /** What orders hold is not the account's to give away, but neither is it lost, so nobody else must pay for it. */
@@ -121,9 +167,8 @@ final class Closeout {
     }
 
     /** Money is shared among the positions as their maintenance margin is, so that closing one leaves the rest no worse off. */
-    private static long share(Instrument perpetual, Totals exact, long money, long mostBps) {
-        long shareBps =
-                floor(Math.min(money, exact.maintenance()), perpetual.maintenanceMarginBps(), exact.maintenance());
+    private static long share(Instrument perpetual, Totals exact, long money, long rateBps, long mostBps) {
+        long shareBps = floor(Math.min(money, exact.maintenance()), rateBps, exact.maintenance());
         return bps(perpetual.referencePrice(), Math.min(shareBps, Math.min(mostBps, perpetual.bandBps())));
     }
 

@@ -137,12 +137,15 @@ final class Deleveraging {
     private void execute(Closeout closeout, Side side, long quantity, long concession) {
         Instrument perpetual = closeout.ticket.instrument();
         long price = perpetual.clampPrice(perpetual.referencePrice() + Sides.signed(side, concession));
-        settlement.begin(perpetual.side(side), price, quantity);
+        // A whole position is valued at the rounding that is against it, so its holder loses nothing by that.
+        boolean roundsForAccount = closeout.isTight() && quantity == Math.abs(position.size());
+        settlement.begin(roundsForAccount ? closeout.ticket.side() : perpetual.side(side), price, quantity);
         feed.traded(perpetual.side(side), Feed.NO_ORDER, 0);
         settlement.impose(perpetual, counterparty.id(), side, Liquidity.Deleveraging);
         settlement.settleLiquidated(closeout.ticket, Liquidity.Deleveraging);
+        closeout.onDeleveraged(price, quantity);
         position.find(counterparty.id(), perpetual.id());
-        cancels.trim(counterparty, position, perpetual.side(side), CancelReason.Deleveraging);
+        cancels.trimming.afterImposedFill(counterparty, position, perpetual.side(side), CancelReason.Deleveraging);
     }
 
     /** A counterparty gives up no more than its profit on this book, and no more than leaves it healthy. */

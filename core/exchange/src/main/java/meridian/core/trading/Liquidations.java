@@ -163,7 +163,7 @@ public final class Liquidations {
             }
             if (cannotWait && closed > 0) {
                 position.find(account.id(), perpetual.id());
-                cancels.trim(account, position, perpetual.side(side), CancelReason.Liquidation);
+                cancels.trimming.afterImposedFill(account, position, perpetual.side(side), CancelReason.Liquidation);
             }
             if (cannotWait && (closed == 0 || account.liquidationCount() % RECORDS_PER_CANCEL == 0)) {
                 massCancels.forLiquidation(account.id());
@@ -196,12 +196,15 @@ public final class Liquidations {
 
     private void close(Instrument perpetual, LiquidateDecoder proposal) {
         Order order = closeout.ticket.order;
-        matching.sweep(closeout.ticket, closeout.wanted);
+        boolean usesBook = !closeout.isTight(); // Every execution there is rounded for its maker.
+        if (usesBook) {
+            matching.sweep(closeout.ticket, closeout.wanted);
+        }
         if (closeout.wantedAt(perpetual.referencePrice()) == 0) {
             return;
         }
         // If dust has used up the meetings, the next proposal goes on to the real orders behind it, but not for ever.
-        boolean stalled = closeout.ticket.side().crosses(order.price());
+        boolean stalled = usesBook && closeout.ticket.side().crosses(order.price());
         if ((!stalled || account.countStall()) && closeout.isUrgent()) {
             deleveraging.close(closeout, proposal);
         }

@@ -78,14 +78,15 @@ public final class Margin {
 
     /** Whether it would, with this much less equity. */
     boolean meetsMaintenance(Account account, long cost) {
-        long cash = cash(account.id()) - cost;
-        if (surelyCovers(account, cash)) {
-            return true;
-        }
+        return surelyCovers(account, cash(account.id()) - cost) || aboveMaintenance(account) >= cost;
+    }
+
+    /** Equity less maintenance margin, exactly. */
+    long aboveMaintenance(Account account) {
         if (!renewals.knowsRelief(account)) {
             renew(account);
         }
-        return surplus(account, cash) >= -renewals.relief(account);
+        return surplus(account, cash(account.id())) + renewals.relief(account);
     }
 
     /** For an order on a perpetual. */

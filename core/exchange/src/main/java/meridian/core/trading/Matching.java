@@ -80,7 +80,11 @@ final class Matching {
 
     /** Trades what it can of a trader's order, and rests or cancels the remainder. */
     void match(Ticket incoming) {
-        cancels.trim(incoming);
+        cancels.trimming.before(incoming, false);
+        matchTrimmed(incoming);
+    }
+
+    private void matchTrimmed(Ticket incoming) {
         CancelReason stopped = null;
         boolean crosses = incoming.side().crosses(incoming.order.price());
         if (crosses && incoming.instrument().isOpen()) {
@@ -99,13 +103,14 @@ final class Matching {
         }
     }
 
-    /** Returns its meetings. It is never cut short, since follow-up work has a pace of its own. */
+    /** Returns its work. It is never cut short, since follow-up work has a pace of its own. */
     int matchReleased(Ticket stop) {
+        int looked = cancels.trimming.before(stop, true);
         meetings = 0;
         releasing = true;
-        match(stop);
+        matchTrimmed(stop);
         releasing = false;
-        return meetings;
+        return looked + FollowUps.WORK_OF_A_MEETING * meetings;
     }
 
     boolean cutsShort(int account) {

@@ -30,7 +30,8 @@ public final class OrderEntry {
     /** On one position. It bounds the work of trimming them. */
     static final int MAX_REDUCE_ONLY = 100;
 
-    private static final int ORDERS_OF_A_LARGE_ACCOUNT = 100;
+    static final int ORDERS_OF_A_LARGE_ACCOUNT = 100;
+
     private static final long USUAL_LIFETIME_NANOS = 1_500_000_000;
 
     final StopEntry stops;
@@ -66,7 +67,7 @@ public final class OrderEntry {
         this.voids = new VoidOrders(state);
         this.responses = responses;
         this.breach = responses.breach;
-        this.displaced = new DisplacedOrders(state, risk, cancels);
+        this.displaced = new DisplacedOrders(state, risk, cancels, breach);
         this.stops = new StopEntry(state, this, risk, responses);
     }
 
@@ -103,6 +104,13 @@ public final class OrderEntry {
         if (refusal != null) {
             return refusal;
         }
+        if (reduceOnly
+                && !mayRest
+                && version.active() >= 6
+                && displaced.obstruct(ticket, request.price(), quantity, false)) {
+            matching.charge(ticket, displaced.addExcess(ticket, quantity) / FollowUps.WORK_OF_A_MEETING);
+            price = request.orderType() == OrderType.Market ? marketPrice(ticket, quantity) : price;
+        }
         long reservedMark = Risk.reservedMark(ticket, price, mayRest);
         long hold = Risk.hold(side, price, reservedMark, quantity);
         refusal = risk.check(ticket, price, quantity, hold, reduceOnly, mayRest);
@@ -137,7 +145,7 @@ public final class OrderEntry {
     }
 
     private boolean isBlockedByPlainOrders(Ticket ticket, long quantity) {
-        return version.active() >= 5
+        return version.active() == 5
                 && onlyReduces(ticket, quantity)
                 && !Risk.isClosing(ticket.position, ticket.side(), quantity);
     }
@@ -199,18 +207,14 @@ public final class OrderEntry {
 
     private void reduce(Ticket ticket, long clientOrderId, long open) {
         Order order = ticket.order;
-        boolean keepsPlace = ticket.instrument().rules().reductionKeepsPlace() || wouldTakeIfRequeued(ticket);
-        risk.setOpen(ticket, open);
-        responses.replaced(ticket, clientOrderId, keepsPlace);
-        if (!keepsPlace) {
-            cancels.withdraw(ticket, order.shown());
-            matching.match(ticket);
+        if (ticket.instrument().rules().reductionKeepsPlace() || wouldTakeIfRequeued(ticket)) {
+            cancels.reduceInPlace(ticket, clientOrderId, open);
             return;
         }
-        if (open < order.shown()) {
-            cancels.withdraw(ticket, order.shown() - open);
-        }
-        order.save();
+        risk.setOpen(ticket, open);
+        responses.replaced(ticket, clientOrderId, false);
+        cancels.withdraw(ticket, order.shown());
+        matching.match(ticket);
     }
 
     /** In an auction, the taker is whichever order has joined its level last. */
@@ -263,14 +267,18 @@ public final class OrderEntry {
                 && deadlineNanos - USUAL_LIFETIME_NANOS >= timelines.startedNanos(timelines.current());
     }
 
-    /** A closing order stays near the mark, so that any healthy account can afford it. */
     long marketPrice(Ticket ticket, long quantity) {
+        if (!ticket.instrument().isPerpetual()) {
+            return ticket.side().bandEdge();
+        }
+        return version.active() >= 6 ? risk.widestPrice(ticket, quantity) : earlierMarketPrice(ticket, quantity);
+    }
+
+    /** A closing order stayed near the mark, so that any healthy account could afford it. */
+    private long earlierMarketPrice(Ticket ticket, long quantity) {
         Instrument instrument = ticket.instrument();
         BookSide side = ticket.side();
-        return instrument.isPerpetual()
-                        && (version.active() >= 5
-                                ? onlyReduces(ticket, quantity)
-                                : Risk.isClosing(ticket.position, side, quantity))
+        return (version.active() >= 5 ? onlyReduces(ticket, quantity) : Risk.isClosing(ticket.position, side, quantity))
                 ? side.edge(Math.min(instrument.bandBps(), instrument.maintenanceMarginBps() / 2))
                 : side.bandEdge();
     }
@@ -363,9 +371,13 @@ public final class OrderEntry {
     }
 
     RejectReason checkRoomToReduce(Account account, Instrument instrument) {
-        return openOrders.selectReduceOnly(account, instrument.id(), null) < MAX_REDUCE_ONLY
+        return hasRoomToReduce(account, instrument)
                 ? null
                 : breach.of(RejectReason.TooManyOpenOrders, MAX_REDUCE_ONLY, MAX_REDUCE_ONLY + 1);
+    }
+
+    boolean hasRoomToReduce(Account account, Instrument instrument) {
+        return openOrders.selectReduceOnly(account, instrument.id(), null) < MAX_REDUCE_ONLY;
     }
 
     static boolean isLarge(Account account) {

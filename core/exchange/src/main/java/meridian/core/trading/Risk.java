@@ -13,6 +13,7 @@ import meridian.core.state.State;
 import meridian.core.state.Storage;
 import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
+import meridian.core.state.Version;
 import meridian.core.wire.Breach;
 import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.RejectReason;
@@ -23,6 +24,7 @@ import meridian.protocol.sbe.RejectReason;
  */
 final class Risk {
     private final Venue venue;
+    private final Version version;
     private final Storage storage;
     private final Margin margin;
     private final RiskWatch riskWatch;
@@ -31,6 +33,7 @@ final class Risk {
     Risk(State state, Margin margin, Breach breach) {
         this.breach = breach;
         this.venue = state.venue;
+        this.version = state.version;
         this.storage = state.storage;
         this.margin = margin;
         this.riskWatch = state.riskWatch;
@@ -59,6 +62,50 @@ final class Risk {
                 : checkOpening(ticket, price, quantity, hold);
     }
 
+    /** The most aggressive price within the band at which an order on a perpetual that may not rest has the margin. It never asks the book. */
+    long widestPrice(Ticket ticket, long quantity) {
+        Instrument perpetual = ticket.instrument();
+        BookSide side = ticket.side();
+        long edge = side.bandEdge();
+        if (quantity <= 0 || quantity > perpetual.maxQuantity()) {
+            return edge;
+        }
+        long mark = perpetual.referencePrice();
+        long lossAtEdge = perpetual.up(Math.abs(edge - mark), quantity);
+        long fee = bps(perpetual.up(Math.max(mark, edge), quantity), perpetual.takerFeeBps());
+        boolean closing = isClosing(ticket.position, side, quantity);
+        long besidesHold = perpetual.slack() + (closing ? 0 : moreInitial(ticket, quantity));
+        // The estimate of margin answers this without a visit to the positions.
+        if (!(closing && margin.isUnpriced(ticket.account.id()))
+                && margin.meetsInitial(ticket, lossAtEdge + fee + besidesHold)) {
+            return edge;
+        }
+        long budget = closing ? closingBudget(ticket, quantity) : margin.aboveInitial(ticket.account) - besidesHold;
+        long forLoss = Math.max(0, budget - fee);
+        return lossAtEdge <= forLoss ? edge : side.edgeAt(perpetual.priceOf(forLoss, quantity));
+    }
+
+    /** What a close that may not rest can spend, and leave its account healthy and no further below initial margin. */
+    private long closingBudget(Ticket ticket, long quantity) {
+        Instrument perpetual = ticket.instrument();
+        long least = MarginRates.at(perpetual.maintenanceMarginBps(), perpetual, quantity);
+        if (margin.isUnpriced(ticket.account.id())) {
+            return least;
+        }
+        long exposure = ticket.position.exposure();
+        long staysHealthy = margin.aboveMaintenance(ticket.account)
+                + MarginRates.at(MarginRates.maintenanceBps(perpetual, exposure), perpetual, quantity);
+        long keepsInitial = Math.max(0, margin.aboveInitial(ticket.account))
+                + MarginRates.at(MarginRates.initialBps(perpetual, exposure), perpetual, quantity);
+        return Math.max(least, Math.min(staysHealthy, keepsInitial) - perpetual.slack());
+    }
+
+    private static long moreInitial(Ticket ticket, long quantity) {
+        long before = ticket.position.exposure();
+        long after = Math.max(ticket.position.exposure(ticket.side()) + quantity, before);
+        return MarginRates.initial(ticket.instrument(), after) - MarginRates.initial(ticket.instrument(), before);
+    }
+
     RejectReason checkDisks(Ticket ticket, long quantity) {
         if (storage.disksAreAmple()) {
             return null;
@@ -77,7 +124,7 @@ final class Risk {
 
     /** Whether the order only closes, even if the account's others on that side fill first. Reduce-only ones give way. */
     static boolean isClosing(Position position, BookSide side, long quantity) {
-        return quantity > 0 && quantity <= position.opposite(side) - (position.open(side) - position.reducing(side));
+        return quantity > 0 && quantity <= position.opposite(side) - position.plain(side);
     }
 
     /** Whether the mark has moved so far against a resting order that neither its hold nor its margin covers the loss. */
@@ -171,20 +218,20 @@ final class Risk {
             return breach.of(
                     RejectReason.OpenInterestLimit, perpetual.maxOpenInterest(), perpetual.openInterest() + quantity);
         }
-        long before = ticket.position.exposure();
-        long moreMargin =
-                MarginRates.initial(perpetual, Math.max(exposure, before)) - MarginRates.initial(perpetual, before);
-        long cost = hold + perpetual.slack() + moreMargin;
+        long cost = hold + perpetual.slack() + moreInitial(ticket, quantity);
         return margin.meetsInitial(ticket, cost) ? null : lacksMargin(ticket, cost);
     }
 
-    /** Below initial margin, or when nobody knows the equity, an order may cost no more than the maintenance margin that it frees. */
+    /** Below initial margin, or when nobody knows the equity, an order pays with the margin that it frees. */
     private RejectReason checkClosing(Ticket ticket, long quantity, long hold, boolean mayRest) {
         Instrument perpetual = ticket.instrument();
-        boolean affordable =
-                !margin.isUnpriced(ticket.account.id()) && margin.meetsInitial(ticket, hold + perpetual.slack())
-                        || hold <= MarginRates.at(perpetual.maintenanceMarginBps(), perpetual, quantity)
-                                && margin.meetsMaintenance(ticket.account, mayRest ? hold : 0);
+        if (!margin.isUnpriced(ticket.account.id()) && margin.meetsInitial(ticket, hold + perpetual.slack())) {
+            return null;
+        }
+        long budget = mayRest || version.active() < 6
+                ? MarginRates.at(perpetual.maintenanceMarginBps(), perpetual, quantity)
+                : closingBudget(ticket, quantity);
+        boolean affordable = hold <= budget && margin.meetsMaintenance(ticket.account, mayRest ? hold : 0);
         return affordable ? null : lacksMargin(ticket, hold + perpetual.slack());
     }
 

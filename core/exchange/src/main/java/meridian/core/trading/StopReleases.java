@@ -5,7 +5,6 @@ import meridian.core.state.Footprint;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
 import meridian.core.state.Pairs;
-import meridian.core.state.Position;
 import meridian.core.state.State;
 import meridian.core.state.StopQueues;
 import meridian.core.state.Stops;
@@ -29,6 +28,7 @@ final class StopReleases implements FollowUp {
     private final Matching matching;
     private final Cancels cancels;
     private final DisplacedOrders displaced;
+    private final WayBeforeVersionSix earlierWay;
     private final VoidOrders voids;
     private final Responses responses;
     private final Ticket ticket;
@@ -49,6 +49,7 @@ final class StopReleases implements FollowUp {
         this.responses = responses;
         this.ticket = new Ticket(state);
         this.order = ticket.order;
+        this.earlierWay = new WayBeforeVersionSix(version, entry, risk, cancels, ticket);
     }
 
     @Override
@@ -71,8 +72,10 @@ final class StopReleases implements FollowUp {
         }
         int work = WORK_OF_A_RELEASE;
         if (order.isReduceOnly()) {
-            work += version.active() >= 5 ? makeWay() : 0;
-            fitToPosition();
+            work += version.active() >= 6 ? makeWay() : earlierWay.make();
+        }
+        if (displaced.sawTooFew() && isWithinBand()) {
+            return work + displaced.clearWhatWasSeen(ticket); // The stop has not been saved, and is still the first.
         }
         RejectReason refusal = check();
         if (refusal == null) {
@@ -86,59 +89,29 @@ final class StopReleases implements FollowUp {
             cancels.cancel(ticket, Responses.UNSOLICITED, CancelReason.TriggerRefused);
             return work;
         }
-        return work + FollowUps.WORK_OF_A_MEETING * matching.matchReleased(ticket);
+        return work + matching.matchReleased(ticket);
     }
 
     /** Returns its work. */
     private int makeWay() {
-        displaced.addReduceOnly(ticket, ticket.position.opposite(ticket.side()) - order.open());
-        if (!isObstructed()) {
-            return 0;
+        if (order.mayRest() && !hasRoomToReduce()) {
+            displaced.addReduceOnly(ticket, ticket.position.reducing(ticket.side()) - 1);
         }
-        int work = displaced.addPlain(ticket, false);
-        return isObstructed() ? work + displaced.addPlain(ticket, true) : work;
+        long quantity = Math.min(order.open(), ticket.position.opposite(ticket.side()));
+        if (quantity > 0) {
+            order.setOpen(quantity); // The position may have shrunk, and the stop is there to close what is left.
+        }
+        return displaced.obstruct(ticket, order.price(), quantity, order.mayRest())
+                ? displaced.addExcess(ticket, quantity)
+                : 0;
     }
 
-    private boolean isObstructed() {
-        return wouldDisplaceNeedlessly() || isBlockedByPlainOrders();
+    private boolean isWithinBand() {
+        return order.price() == 0 || ticket.side().reaches(ticket.side().bandEdge(), order.price());
     }
 
-    /** Other reduce-only orders may be stop-losses too, so they must not be cancelled for the sake of plain ones. */
-    private boolean wouldDisplaceNeedlessly() {
-        BookSide side = ticket.side();
-        long reducing = ticket.position.reducing(side);
-        long room = ticket.position.opposite(side) - order.open();
-        return reducing > 0 && reducing <= room && ticket.position.open(side) > room;
-    }
-
-    /** Beside them it does not count as closing. So it cannot rest whole, and to trade at once it must pass for an order that opens. */
-    private boolean isBlockedByPlainOrders() {
-        BookSide side = ticket.side();
-        long quantity = Math.min(order.open(), ticket.position.opposite(side));
-        if (quantity == 0 || Risk.isClosing(ticket.position, side, quantity)) {
-            return false;
-        }
-        if (order.mayRest()) {
-            return true;
-        }
-        long price = order.price() == 0 ? entry.marketPrice(ticket, quantity) : order.price();
-        long hold = Risk.hold(side, price, Risk.reservedMark(ticket, price, false), quantity);
-        return risk.check(ticket, price, quantity, hold, true, false) != null;
-    }
-
-    /** The position may have shrunk since the stop was placed, and it is there to close whatever is left. */
-    private void fitToPosition() {
-        Position position = ticket.position;
-        BookSide side = ticket.side();
-        long most = position.opposite(side) - (order.mayRest() ? position.open(side) - position.reducing(side) : 0);
-        if (most > 0) {
-            order.setOpen(Math.min(order.open(), most));
-            if (order.mayRest() && version.active() >= 5) {
-                displaced.addReduceOnly(ticket, most - order.open());
-            } else if (order.mayRest() && position.reducing(side) + order.open() > most) {
-                cancels.reduceOnly(ticket.account, side, CancelReason.ReduceOnly);
-            }
-        }
+    private boolean hasRoomToReduce() {
+        return displaced.hasReduceOnly() || entry.hasRoomToReduce(ticket.account, ticket.instrument());
     }
 
     private RejectReason check() {

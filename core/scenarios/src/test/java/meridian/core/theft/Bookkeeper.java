@@ -42,7 +42,7 @@ final class Bookkeeper implements OutputHandler {
         this.ledger = ledger;
         this.verdict = verdict;
         this.transcript = transcript;
-        this.fillJudge = new FillJudge(verdict);
+        this.fillJudge = new FillJudge(ledger, verdict);
     }
 
     void expect(Request next) {
@@ -234,6 +234,9 @@ final class Bookkeeper implements OutputHandler {
         long quantity = filled.quantity();
         boolean makerBuys = maker == (filled.side() == Side.Buy);
         long notional = book.notional(price, quantity, makerBuys);
+        if (liquidity == Liquidity.Deleveraging && filled.notional() == book.notional(price, quantity, !makerBuys)) {
+            notional = filled.notional(); // It may be rounded either way. The judges say who may lose by it.
+        }
         OpenOrder order = filled.orderRef() == 0 ? null : account.order(filled.orderRef());
         Fill fill =
                 new Fill(book, order, filled.side(), liquidity, price, quantity, notional, filled.fee(), filled.time());

@@ -86,6 +86,7 @@ final class Episode {
             case REPLACE, CANCEL -> amend(step, account, book);
             case CANCEL_ALL -> venue.cancelAll(account);
             case CLOSE -> close(account);
+            case DUMP -> dump(step, account, book);
             case WITHDRAW -> withdraw(step, account, book);
             case DEPOSIT -> deposit(step, account);
             case LIQUIDATE -> liquidator.propose(account, book, step.other(), step.choice());
@@ -163,6 +164,20 @@ final class Episode {
                 venue.order(account, position.book, side, 0, Math.abs(position.size), Style.CLOSE);
             }
         }
+    }
+
+    /** An account with no position there first takes one. */
+    private void dump(Step step, Account account, Book book) {
+        if (account.size(book) == 0) {
+            trade(step, account, book);
+            return;
+        }
+        Side side = account.size(book) > 0 ? Side.Sell : Side.Buy;
+        long price = new Price(Price.Anchor.MARK, Math.abs(step.price().bps())).on(venue, book, side);
+        long quantity =
+                Math.min(Math.abs(account.size(book)), step.size().on(venue, account, book, side, price, Style.CLOSE));
+        venue.order(ledger.account(step.other()), book, Step.opposite(side), price, quantity, Style.PLAIN);
+        venue.order(account, book, side, 0, quantity, Style.CLOSE);
     }
 
     /** Honest traders make none, or the best plan would be to have them pay in and lose it. */

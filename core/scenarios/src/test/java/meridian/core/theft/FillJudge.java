@@ -8,10 +8,12 @@ import meridian.protocol.sbe.Liquidity;
 /** Judges each fill as it is reported: the only ways in which other people can touch an account. */
 final class FillJudge {
     private final Verdict verdict;
+    private final DebtJudge debts;
     /** Exactly what the fills of the current liquidation have lost by being rounded for their makers, in atoms. */
     private BigDecimal rounding = BigDecimal.ZERO;
 
-    FillJudge(Verdict verdict) {
+    FillJudge(Ledger ledger, Verdict verdict) {
+        this.debts = new DebtJudge(ledger, verdict);
         this.verdict = verdict;
     }
 
@@ -31,6 +33,8 @@ final class FillJudge {
             if (account.before.healthy()) {
                 verdict.broken(Promise.LIQUIDATION, "%s had %s", account, account.before);
             }
+            judgeSlippage(account, fill);
+            debts.beforeLiquidated(account, fill);
             rounding = rounding.add(roundedAway(fill));
             settlement.run();
         } else {
@@ -70,6 +74,17 @@ final class FillJudge {
                     paid);
         }
         rounding = liquidated ? BigDecimal.ZERO : rounding;
+        debts.afterPayment(account, liquidated);
+    }
+
+    private void judgeSlippage(Account account, Fill fill) {
+        long mark = fill.book().mark;
+        long given = fill.sign() * (fill.price() - mark);
+        int twoFifthsBps = 2 * fill.book().listing.rates().maintenanceBps() / 5;
+        verdict.reachedIf(given > Exact.bps(mark, twoFifthsBps), Event.LIQUIDATED_BEYOND_TWO_FIFTHS);
+        if (given > Exact.bps(mark, Math.max(100, twoFifthsBps))) {
+            verdict.broken(Promise.LIQUIDATION, "%s got %s at a mark of %d", account, fill, mark);
+        }
     }
 
     /** Less than an atom, and nothing if the fill is worth a whole number of them. */
@@ -107,6 +122,7 @@ final class FillJudge {
     private void judgeCounterparty(Account account, Fill fill, Request request, Runnable settlement) {
         Figures before = account.now();
         long profit = Math.max(0, account.position(fill.book()).unrealised());
+        debts.beforeDeleveraged(account, fill);
         settlement.run();
         long loss = before.worth() - account.now().worth();
         Account liquidated = request.account();

@@ -19,6 +19,9 @@ final class MarginJudge implements Judge {
         }
         if (request.order() != null) {
             judgeHealth(request.account(), request.order().book);
+            if (!request.account().orders.contains(request.order())) {
+                judgeSpending(request.account(), request.order().book);
+            }
         }
         if (request.kind() == Request.Kind.CLOSE) {
             judgeClose(request.account(), rejected);
@@ -52,6 +55,20 @@ final class MarginJudge implements Judge {
         if (account.before.healthy() && now.equity() + book.listing.slack() + 1 < now.maintenance()) {
             verdict.broken(Promise.STAYS_HEALTHY, "%s has %s", account, now);
         }
+    }
+
+    /** Otherwise a close at a bad price, to an accomplice, would be a way to withdraw initial margin. */
+    private void judgeSpending(Account account, Book book) {
+        Figures before = account.before;
+        Figures now = account.now();
+        long rounding = book.listing.slack() + 1;
+        long lacked = Math.max(0, before.initial() - before.equity());
+        if (now.initial() - now.equity() > lacked + rounding) {
+            verdict.broken(Promise.KEEPS_INITIAL, "%s went from %s to %s", account, before, now);
+        }
+        verdict.reachedIf(
+                lacked > 0 && now.equity() - now.maintenance() + rounding < before.equity() - before.maintenance(),
+                Event.CLOSE_SPENT_BEYOND_MAINTENANCE);
     }
 
     private void judgeClose(Account account, boolean rejected) {

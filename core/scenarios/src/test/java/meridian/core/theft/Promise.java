@@ -10,6 +10,7 @@ enum Promise {
     WITHDRAWALS("only what is free leaves, and only while the venue has cover"),
     PAID_EXPOSURE("no request leaves an account with more exposure than its equity has paid for"),
     STAYS_HEALTHY("a healthy account's own order leaves it healthy, apart from rounding"),
+    KEEPS_INITIAL("an order that does not rest leaves its account no further below initial margin than it was"),
     OPEN_INTEREST("open interest stays within its limit"),
     OWN_TERMS(
             "an order fills at its own price or better, within its amount and its time, and for at most the listed fee"),
@@ -21,6 +22,7 @@ enum Promise {
     CAN_CLOSE("a healthy trader with no orders can have a market order for its whole position accepted"),
     LIQUIDATION("only an unhealthy account is liquidated, and only rounding can make a solvent one bankrupt"),
     DELEVERAGING("deleveraging costs only profit on that book, only for a bankrupt account, and leaves the healthy so"),
+    NO_DEBT_BY_ROUNDING("the fund is not overdrawn for a loss that the other side has the profit to pay"),
     SETTLES("the liquidator can always settle the venue"),
     FEES("the fees fall only when they are withdrawn"),
     NO_BANKRUPTCY("while the marks stand still, no account becomes bankrupt"),

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param dust whether plans may fill a book with tiny orders, which makes them slow to play
  * @param extended whether plans may use the requests of cluster version 4
  * @param named whether they may also use tags, FIX and a session of the staff
+ * @param dumps whether they may also close positions to each other at market, and the usual book is one of 100x
  * @param firmBps of each account's session, in order
  */
 record Scenario(
@@ -27,6 +28,7 @@ record Scenario(
         boolean dust,
         boolean extended,
         boolean named,
+        boolean dumps,
         List<Integer> firmBps,
         List<Listing> listings) {
     static final int DOLLARS = 1;
@@ -36,6 +38,7 @@ record Scenario(
     static final int SPOT = 3;
     static final long FIRST_EXTENDED_SEED = 120_000;
     static final long FIRST_NAMED_SEED = 240_000;
+    static final long FIRST_DUMPING_SEED = 360_000;
 
     private static final int HONEST = 3;
     private static final double NO_LIMIT = 1e9;
@@ -46,7 +49,8 @@ record Scenario(
     static Scenario of(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
         boolean defaults = seed % 4 == 0;
-        Terms first = defaults ? Terms.DEFAULTS : Terms.draw(random);
+        boolean dumps = seed >= FIRST_DUMPING_SEED;
+        Terms first = defaults ? (dumps ? Terms.HIGH_LEVERAGE : Terms.DEFAULTS) : Terms.draw(random);
         // From a few lots, where rounding decides, to many.
         double lots = defaults ? oneOf(random, 2e3, 2e5) : oneOf(random, 3, 50, 2e3, 2e5);
         long stake = (long) Math.min(1e11, lots * lotMargin(first)) + LEAST_STAKE;
@@ -69,6 +73,7 @@ record Scenario(
                 seed % 5 == 1,
                 seed >= FIRST_EXTENDED_SEED,
                 seed >= FIRST_NAMED_SEED,
+                dumps,
                 Stream.generate(() -> firmBps(random, first))
                         .limit(thieves + HONEST)
                         .toList(),

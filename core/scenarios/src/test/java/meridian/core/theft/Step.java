@@ -61,7 +61,9 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
         /** A FIX request carries what none may. */
         SMUGGLE(1, false),
         /** A member of staff who is in the group goes beyond its roles. */
-        EXCEED_ROLES(2, false);
+        EXCEED_ROLES(2, false),
+        /** Another account bids for some of a position at a bad price, and its holder closes that much at market. */
+        DUMP(40, false);
 
         private final int weight;
         private final boolean movesMarks;
@@ -76,15 +78,17 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
             .flatMap(kind -> Arrays.stream(new int[kind.weight]).mapToObj(each -> kind))
             .toArray(Kind[]::new);
     private static final int UNNAMED_KINDS = Arrays.asList(WEIGHTED_KINDS).indexOf(Kind.NAMED_ORDER);
+    private static final int NAMED_KINDS = Arrays.asList(WEIGHTED_KINDS).indexOf(Kind.DUMP);
 
     static Side opposite(Side side) {
         return side == Side.Buy ? Side.Sell : Side.Buy;
     }
 
     static Step draw(SplittableRandom random, Scenario scenario) {
+        int kinds = scenario.dumps() ? WEIGHTED_KINDS.length : scenario.named() ? NAMED_KINDS : UNNAMED_KINDS;
         Kind kind;
         do {
-            kind = WEIGHTED_KINDS[random.nextInt(scenario.named() ? WEIGHTED_KINDS.length : UNNAMED_KINDS)];
+            kind = WEIGHTED_KINDS[random.nextInt(kinds)];
         } while (kind.movesMarks && !scenario.indexMoves()
                 || kind == Kind.DUST && !scenario.dust()
                 || kind.compareTo(Kind.STOP) >= 0 && !scenario.extended());

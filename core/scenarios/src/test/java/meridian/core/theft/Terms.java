@@ -20,6 +20,8 @@ record Terms(Units units, Rates rates) {
     static final Terms DEFAULTS =
             new Terms(new Units(2, 4, 6_000_000, 1, 1), new Rates(1_000, 1, 5, 1_000, 500, 50, 3_600));
 
+    static final Terms HIGH_LEVERAGE = new Terms(DEFAULTS.units, new Rates(1_000, 1, 5, 100, 50, 50, 3_600));
+
     private static final List<Units> UNITS = List.of(
             DEFAULTS.units,
             new Units(2, 3, 300_000, 5, 10),

@@ -37,6 +37,13 @@ class TheftSearchTest {
         search(Scenario.FIRST_NAMED_SEED, EnumSet.range(Event.REPEAT_REFUSED, Event.STAFF_REFUSED));
     }
 
+    @Test
+    void andOneWithClosesToAnAccompliceOnBooksOfHighLeverage() {
+        search(
+                Scenario.FIRST_DUMPING_SEED,
+                EnumSet.range(Event.CLOSE_SPENT_BEYOND_MAINTENANCE, Event.LIQUIDATED_BEYOND_TWO_FIFTHS));
+    }
+
     private static void search(long firstSeed, Set<Event> events) {
         events.removeAll(RARE);
         Tally tally = new Tally();

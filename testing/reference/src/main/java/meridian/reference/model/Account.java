@@ -5,6 +5,7 @@ import static meridian.reference.model.Numbers.between;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.Side;
 
@@ -98,10 +99,21 @@ final class Account {
     }
 
     List<Order> reduceOnlyFurthestFirst(Instrument instrument, Side side, long versionChangedAt) {
-        return reduceOnlyOrders(instrument, side).stream()
-                .sorted(Comparator.comparing((Order order) -> order.isStopLossReleasedAfter(versionChangedAt))
+        return ranked(reduceOnlyOrders(instrument, side).stream(), versionChangedAt);
+    }
+
+    static List<Order> ranked(Stream<Order> orders, long versionChangedAt) {
+        return orders.sorted(Comparator.comparing((Order order) -> order.isStopLossReleasedAfter(versionChangedAt))
                         .thenComparingLong(order -> order.buys() ? order.price : -order.price)
                         .thenComparing(Order.BY_ID.reversed()))
+                .toList();
+    }
+
+    /** Those that the venue looks at for plain ones. */
+    List<Order> firstOrdersOn(Instrument instrument) {
+        return sessions.stream()
+                .flatMap(session -> session.ordersOn(instrument.id).sorted(Order.BY_ID))
+                .limit(Cancelling.MAX_PER_RECORD)
                 .toList();
     }
 

@@ -114,11 +114,14 @@ final class Cancelling {
         orders.forEach(order -> cancel(order, reason));
     }
 
-    /** Cancels the account's reduce-only orders on the side of this one, if all on that side could open a position. */
-    void trimBeside(Order order, CancelReason reason) {
+    /** Cancels the account's reduce-only orders on the side of this one, if all on that side could open a position. Returns how many orders it has looked at. */
+    int trimBeside(Order order, CancelReason reason) {
         Position position = order.position;
         Side side = order.side;
         if (position.reducing(side) > 0 && position.open(side) > position.opposite(side)) {
+            if (venue.version >= 6) {
+                return trimExcessBeside(order, reason);
+            }
             for (Order other : venue.version >= 5
                     ? order.account.reduceOnlyFurthestFirst(order.instrument, side, venue.versionChangedAt)
                     : order.account.reduceOnlyOrders(order.instrument, side)) {
@@ -127,6 +130,44 @@ final class Cancelling {
                 }
             }
         }
+        return 0;
+    }
+
+    private int trimExcessBeside(Order order, CancelReason reason) {
+        Position position = order.position;
+        Side side = order.side;
+        boolean imposed = order.session == null;
+        long incoming = imposed ? 0 : order.open;
+        List<Order> reduceOnly = order.account.reduceOnlyOrders(order.instrument, side).stream()
+                .filter(other -> other != order)
+                .toList();
+        boolean plainToo = reduceOnly.stream().anyMatch(other -> other.isStopLossReleasedAfter(venue.versionChangedAt))
+                && !order.isQuote()
+                && incoming < position.opposite(side)
+                && (venue.releasing || order.account.openOrders - (imposed ? 0 : 1) < OpenOrders.LARGE_ACCOUNT)
+                && position.plain(side) > (order.reduceOnly ? 0 : incoming);
+        List<Order> lookedAt = plainToo ? order.account.firstOrdersOn(order.instrument) : List.of();
+        Stream<Order> plain =
+                lookedAt.stream().filter(other -> other != order && other.side == side && other.isPlainAndActive());
+        for (Order other : Account.ranked(Stream.concat(reduceOnly.stream(), plain), venue.versionChangedAt)) {
+            long excess = position.open(side) - position.opposite(side);
+            if (excess > 0 && reduceOnly.stream().anyMatch(each -> each.open > 0)) {
+                venue.countIf(!other.reduceOnly, Case.PLAIN_ORDER_SPARES_STOP_LOSS);
+                giveWay(other, other.leftAfter(excess), reason);
+            }
+        }
+        return lookedAt.size();
+    }
+
+    void giveWay(Order order, long left, CancelReason reason) {
+        if (left == 0) {
+            cancel(order, reason);
+            return;
+        }
+        venue.count(Case.REDUCED_TO_MAKE_WAY);
+        showAtMost(order, left);
+        order.lowerTo(left);
+        outputs.replaced(order, true, false);
     }
 
     /** Returns whether the job is finished. If it is not, it joins the queue, except in a liquidation. */

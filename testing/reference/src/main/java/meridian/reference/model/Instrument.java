@@ -227,7 +227,7 @@ final class Instrument {
         return edge(side, Numbers.bps(reference, Math.min(bandBps, maintenanceMarginBps / 2)));
     }
 
-    private long edge(Side side, long width) {
+    long edge(Side side, long width) {
         long ticks = side == Side.Buy ? (reference + width) / tick : Numbers.ceil(reference - width, tick);
         return clampPrice(ticks * tick);
     }

@@ -33,6 +33,14 @@ final class Liquidation {
     private final Matching matching;
     private final Settlement settlement;
     private final Set<Account> queue = new LinkedHashSet<>();
+    /** Of the liquidation in hand. */
+    private long firstRoom;
+
+    private long conceded;
+    private boolean tight;
+    /** Whether its counterparties have had all that the fund could not pay, so that the fund must not go below 0. */
+    private boolean othersCouldPay;
+
     private int lastCalledId;
     private long roundBeganNanos;
 
@@ -163,6 +171,7 @@ final class Liquidation {
 
         long closed = 0;
         long penalty = 0;
+        othersCouldPay = false;
         if (cannotWait || noneRemains && !account.isHealthy() && canClose(account, instrument)) {
             Order order = close(account, instrument, named);
             closed = order.filled;
@@ -186,6 +195,12 @@ final class Liquidation {
         }
         long payment = settlement.coverShortfall(account);
         venue.countIf(payment > 0, Case.SHORTFALL_IN_LIQUIDATION);
+        if (venue.version >= 6 && othersCouldPay) {
+            if (venue.insuranceFund < 0) {
+                throw new AssertionError("rounding has overdrawn the fund at record " + venue.sequence);
+            }
+            venue.countIf(conceded > 0, Case.FUND_SPARED_BY_CONCESSIONS);
+        }
         outputs.liquidated(account, instrumentId, closed, penalty, payment);
         if (account.isHealthy()) {
             venue.countIf(account.stalls > 0, Case.STALLS_FORGOTTEN);
@@ -217,11 +232,22 @@ final class Liquidation {
     private Order close(Account account, Instrument instrument, Named named) {
         Position position = account.position(instrument);
         long room = room(account, position);
+        firstRoom = room;
+        conceded = 0;
+        othersCouldPay =
+                venue.insuranceFund >= 0 && account.positions() == 1 && hasLostWhatIsMissing(account, position);
         long limit = instrument.clampPrice(instrument.mark() - Long.signum(position.size) * room);
         Order order = Order.closing(venue.imposedOrderId(true), account, instrument, limit, Math.abs(position.size));
-        matching.match(order, price -> wanted(order, price));
+        long fundBefore = venue.insuranceFund;
+        othersCouldPay &= Math.abs(limit - instrument.mark()) == Math.abs(room);
+        boolean tightAtFirst = tight;
+        matching.match(order, price -> tightAtFirst ? 0 : wanted(order, price));
+        // A maker's own shortfall is no rounding, and neither is a loss that the book has already made final.
+        othersCouldPay &=
+                venue.insuranceFund == fundBefore && (order.open == 0 || hasLostWhatIsMissing(account, position));
 
-        boolean stalled = order.open > 0 && order.crossed() != null && wanted(order, instrument.mark()) > 0;
+        boolean stalled =
+                !tightAtFirst && order.open > 0 && order.crossed() != null && wanted(order, instrument.mark()) > 0;
         if (stalled) {
             account.stalls = Math.min(MAX_STALLS, account.stalls + 1);
         }
@@ -259,6 +285,11 @@ final class Liquidation {
             }
         }
         return order;
+    }
+
+    private boolean hasLostWhatIsMissing(Account account, Position position) {
+        long missing = -(account.equity() + venue.insuranceFund);
+        return account.collateral.holds == 0 && loss(position) >= missing;
     }
 
     /** Returns its turns, and the orders that they have cancelled. */
@@ -305,6 +336,10 @@ final class Liquidation {
             equity = Math.min(0, equity + account.collateral.holds);
         }
         long withFund = equity + Math.max(0, venue.insuranceFund);
+        tight = venue.version >= 6 && Numbers.between(withFund, 0, instrument.slack() - 1);
+        if (venue.version >= 6) {
+            return roomFromVersionSix(account, position, equity, withFund);
+        }
         if (equity >= 0) {
             long spare = Math.max(0, equity - instrument.slack());
             return slippage(
@@ -325,10 +360,41 @@ final class Liquidation {
         return -instrument.multiplier.priceOf(share, Math.abs(position.size), RoundingMode.FLOOR, instrument.maxPrice);
     }
 
-    /** How far from the mark the position's share of these atoms reaches. */
+    private long roomFromVersionSix(Account account, Position position, long equity, long withFund) {
+        Instrument book = position.instrument;
+        long size = Math.abs(position.size);
+        long spare = withFund - book.slack();
+        if (spare >= 0 && equity >= 0) {
+            long mostBps = Math.min(book.bandBps, Math.max(100, 2 * book.maintenanceMarginBps / 5));
+            long room =
+                    slippage(account, book, Math.max(0, equity - book.slack()), book.maintenanceRate(size), mostBps);
+            venue.countIf(room > twoFifths(book), Case.LIQUIDATION_BEYOND_TWO_FIFTHS);
+            return room;
+        }
+        if (spare >= 0) {
+            return slippage(
+                    account, book, Math.min(-equity, spare), Math.min(book.bandBps, book.maintenanceMarginBps / 5));
+        }
+        if (tight || loss(position) == 0) {
+            return 0;
+        }
+        long losses = account.perpetuals.sum(Liquidation::loss);
+        long share = Numbers.ceil(Math.min(losses, -withFund), loss(position), losses) + book.slack();
+        return -book.multiplier.priceOf(share, size, RoundingMode.CEILING, book.maxPrice);
+    }
+
+    private static long twoFifths(Instrument book) {
+        return bps(book.mark(), 2 * book.maintenanceMarginBps / 5);
+    }
+
     private static long slippage(Account account, Instrument instrument, long atoms, long atMostBps) {
+        return slippage(account, instrument, atoms, instrument.maintenanceMarginBps, atMostBps);
+    }
+
+    /** How far from the mark the position's share of these atoms reaches. */
+    private static long slippage(Account account, Instrument instrument, long atoms, long rateBps, long atMostBps) {
         long rate = big(atoms)
-                .multiply(big(instrument.maintenanceMarginBps))
+                .multiply(big(rateBps))
                 .divide(big(account.maintenanceOfPositions()))
                 .min(big(atMostBps))
                 .longValueExact();
@@ -351,7 +417,7 @@ final class Liquidation {
         if (missing <= 0) {
             return 0;
         }
-        if (account.equity() < 0) {
+        if (account.equity() < 0 || tight) {
             return size;
         }
         long given = Numbers.ceil(BPS * (order.buys() ? price - mark : mark - price), mark);
@@ -380,20 +446,36 @@ final class Liquidation {
         venue.count(move == 0 ? Case.DELEVERAGED_AT_MARK : Case.DELEVERAGED_BEYOND_MARK);
         long price = instrument.clampPrice(instrument.mark() + (order.buys() ? -move : move));
 
+        conceded += instrument.up(Math.abs(price - instrument.mark()), quantity);
+        othersCouldPay &= Math.abs(price - instrument.mark()) == asked;
+        long fundBefore = venue.insuranceFund;
+
         Order other = Order.closing(venue.imposedOrderId(false), counterparty, instrument, price, quantity);
-        Execution execution = settlement.execution(price, quantity, other.notionalAsMaker(quantity));
+        boolean forAccount = tight && quantity == Math.abs(position.size);
+        venue.countIf(tight, Case.DELEVERAGED_WHEN_TIGHT);
+        long notional = forAccount == order.buys() ? instrument.down(price, quantity) : instrument.up(price, quantity);
+        Execution execution = settlement.execution(price, quantity, notional);
         outputs.unshownTrade(other, execution);
         settlement.fillWhole(other, Liquidity.Deleveraging, execution);
         settlement.fill(order, Liquidity.Deleveraging, execution, 0);
+        othersCouldPay &= venue.insuranceFund == fundBefore;
         cancelling.trimBeside(other, CancelReason.Deleveraging);
     }
 
-    private static long penalty(Order order) {
+    private long penalty(Order order) {
         Instrument instrument = order.instrument;
         long notional = order.filledValue;
+        long limit = order.price;
+        if (venue.version >= 6 && firstRoom > twoFifths(instrument)) {
+            limit = instrument.clampPrice(instrument.mark() + (order.buys() ? 1 : -1) * twoFifths(instrument));
+        }
         long gained = order.buys()
-                ? instrument.down(order.price, order.filled) - notional
-                : notional - instrument.up(order.price, order.filled);
-        return Math.max(0, least(bps(notional, instrument.liquidationFeeBps), order.account.equity(), gained));
+                ? instrument.down(limit, order.filled) - notional
+                : notional - instrument.up(limit, order.filled);
+        long equity = order.account.equity();
+        long penalty = Math.max(0, least(bps(notional, instrument.liquidationFeeBps), equity, gained));
+        long leftOver = venue.version >= 6 ? Math.min(conceded, equity) : 0;
+        venue.countIf(leftOver > penalty, Case.CONCESSION_LEFT_OVER);
+        return Math.max(penalty, leftOver);
     }
 }

@@ -26,6 +26,9 @@ final class Matching {
     /** That the incoming order has had. */
     private int meetings;
 
+    /** How many orders the last one to enter looked at in trimming. */
+    int lookedAt;
+
     Matching(Venue venue, Outputs outputs, Cancelling cancelling, Settlement settlement, Protections protections) {
         this.protections = protections;
         this.venue = venue;
@@ -36,7 +39,7 @@ final class Matching {
 
     /** For a trader's order that has been accepted or replaced. Returns how many meetings it had. */
     int enter(Order order) {
-        cancelling.trimBeside(order, CancelReason.ReduceOnly);
+        lookedAt = cancelling.trimBeside(order, CancelReason.ReduceOnly);
         if (order.instrument.auction != null && mayCrossItsOwn(order)) {
             return enterBesideItsOwn(order);
         }

@@ -7,7 +7,7 @@ import meridian.protocol.sbe.RejectReason;
 
 /** Counts the orders that are open, against the limits of sections 4 and 10. */
 final class OpenOrders {
-    private static final int MAX_REDUCE_ONLY = 100;
+    static final int MAX_REDUCE_ONLY = 100;
     static final int LARGE_ACCOUNT = 100;
     private static final int MAX_ICEBERGS = 20_000;
 

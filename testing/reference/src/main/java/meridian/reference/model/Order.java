@@ -107,6 +107,18 @@ final class Order {
         return isStopLoss && releasedAt > sequence;
     }
 
+    boolean isPlainAndActive() {
+        return stage == Stage.ACTIVE && !reduceOnly;
+    }
+
+    /** What stays open when it gives way by this much. */
+    long leftAfter(long amount) {
+        boolean goesWhole = amount >= open
+                || isQuote()
+                || (!reduceOnly && instrument.down(price, open - amount) < instrument.minNotional);
+        return goesWhole ? 0 : open - amount;
+    }
+
     boolean buys() {
         return side == Side.Buy;
     }

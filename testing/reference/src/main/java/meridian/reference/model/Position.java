@@ -89,10 +89,13 @@ final class Position {
         return side == Side.Buy ? reducingBuys : reducingSells;
     }
 
+    long plain(Side side) {
+        return open(side) - reducing(side);
+    }
+
     /** Whether one more order, of any quantity at all, would be a closing one. */
     boolean isClosedBy(Side side, long quantity) {
-        long plain = open(side) - reducing(side);
-        return quantity > 0 && quantity <= opposite(side) - plain;
+        return quantity > 0 && quantity <= opposite(side) - plain(side);
     }
 
     Side closingSide() {

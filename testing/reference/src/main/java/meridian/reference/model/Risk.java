@@ -3,6 +3,7 @@ package meridian.reference.model;
 import static meridian.reference.model.Rejection.require;
 import static meridian.reference.model.Rejection.requireAtMost;
 
+import java.math.RoundingMode;
 import meridian.protocol.sbe.RejectReason;
 
 /** The pre-trade checks of sections 6 and 7. */
@@ -33,6 +34,44 @@ final class Risk {
         }
     }
 
+    /** Of a market order on a perpetual. */
+    long affordablePrice(Order order) {
+        Instrument book = order.instrument;
+        long edge = book.bandEdge(order.side);
+        if (!Numbers.between(order.open, 1, book.maxQuantity)) {
+            return edge;
+        }
+        long toEdge = Math.abs(edge - book.mark());
+        long fee = Numbers.bps(book.up(Math.max(book.mark(), edge), order.open), book.takerFeeBps);
+        long reach = book.multiplier.priceOf(Math.max(0, budget(order) - fee), order.open, RoundingMode.FLOOR, toEdge);
+        venue.countIf(reach < toEdge, Case.MARKET_ORDER_STOPS_AT_ITS_BUDGET);
+        return reach < toEdge ? book.edge(order.side, reach) : edge;
+    }
+
+    private long budget(Order order) {
+        Instrument book = order.instrument;
+        Account account = order.account;
+        if (!order.position.isClosedBy(order.side, order.open)) {
+            return account.equity() - book.slack() - account.initial() - moreMargin(order);
+        }
+        long freed = book.margin(order.open, book.maintenanceMarginBps);
+        if (account.isUnpriced(venue)) {
+            return freed;
+        }
+        long exposure = order.position.exposure();
+        long staysHealthy =
+                account.equity() - account.maintenance() + book.margin(order.open, book.maintenanceRate(exposure));
+        long keepsInitial =
+                Math.max(0, account.equity() - account.initial()) + book.margin(order.open, book.initialRate(exposure));
+        return Math.max(freed, Math.min(staysHealthy, keepsInitial) - book.slack());
+    }
+
+    private static long moreMargin(Order order) {
+        Position position = order.position;
+        long exposure = Math.max(position.reach(order.side) + order.open, position.exposure());
+        return position.initialMargin(exposure) - position.initialMargin();
+    }
+
     void checkSpot(Order order, long hold) {
         venue.check(
                 order.heldAssetId() != Numbers.MARGIN_ASSET || !order.account.isUnpriced(venue),
@@ -55,10 +94,8 @@ final class Risk {
                     order.open + instrument.openInterest, instrument.maxOpenInterest, RejectReason.OpenInterestLimit);
         }
 
-        Position position = order.position;
-        long moreMargin = position.initialMargin(Math.max(reach, position.exposure())) - position.initialMargin();
         requireAtMost(
-                order.hold() + instrument.slack() + moreMargin,
+                order.hold() + instrument.slack() + moreMargin(order),
                 order.account.equity() - order.account.initial(),
                 RejectReason.InsufficientMargin);
         venue.countIf(instrument.tier(reach) > 0, Case.ORDER_IN_HIGHER_TIER);
@@ -74,8 +111,10 @@ final class Risk {
         if (unpriced || equity - hold - instrument.slack() < account.initial()) {
             boolean nearMark = hold <= instrument.margin(order.open, instrument.maintenanceMarginBps);
             boolean healthy = equity - (order.mayRest() ? hold : 0) >= account.maintenance();
+            boolean withinBudget = venue.version >= 6 && !order.mayRest() && hold <= budget(order);
+            venue.countIf(healthy && withinBudget && !nearMark, Case.CLOSE_SPENDS_MORE_THAN_MAINTENANCE);
             require(
-                    nearMark && healthy,
+                    (nearMark || withinBudget) && healthy,
                     RejectReason.InsufficientMargin,
                     equity - account.initial(),
                     hold + instrument.slack());

@@ -3,6 +3,7 @@ package meridian.reference.model;
 import static meridian.reference.model.Rejection.require;
 import static meridian.reference.model.Rejection.requireAtMost;
 
+import java.util.List;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.RejectReason;
 
@@ -61,8 +62,12 @@ final class Stops {
         } else {
             cancelling.cancelPartnerOf(order);
         }
+        if (venue.version >= 6 && order.reduceOnly && !fitsThisTurn(order, way)) {
+            way.finish(false, cancelling);
+            return way.lookedAt + clearFirstOrders(order);
+        }
         openOrders.stopWaiting(order);
-        if (venue.version >= 5 && order.reduceOnly) {
+        if (venue.version == 5 && order.reduceOnly) {
             way.clearOfReduceOnlyBeyond(order.position.opposite(order.side), venue.versionChangedAt);
             if (isObstructed(order)) {
                 venue.count(order.mayRest() ? Case.WAY_MADE_FOR_RESTING_STOP : Case.WAY_MADE_FOR_IMMEDIATE_STOP);
@@ -72,7 +77,7 @@ final class Stops {
                 }
             }
         }
-        if (order.reduceOnly) {
+        if (venue.version < 6 && order.reduceOnly) {
             cutToPosition(order, way);
         }
         RejectReason refusal = refusal(order);
@@ -90,7 +95,38 @@ final class Stops {
         venue.releasing = false;
         venue.countIf(order.filled > 0, Case.RELEASED_ORDER_EXECUTES);
         venue.countIf(order.open > 0, Case.RELEASED_ORDER_RESTS);
-        return way.lookedAt + 10 * meetings;
+        return way.lookedAt + trading.lookedAtInTrimming() + 10 * meetings;
+    }
+
+    /** Step 2 from version 6. Returns false if the stop needs another turn. */
+    private boolean fitsThisTurn(Order order, Way way) {
+        if (order.mayRest() && order.position.reduceOnlyOrders >= OpenOrders.MAX_REDUCE_ONLY) {
+            way.clearOfFirstReduceOnly(venue.versionChangedAt);
+        }
+        long quantity = Math.min(order.open, order.position.opposite(order.side));
+        if (trading.isObstructed(order, quantity)) {
+            venue.count(Case.EXCESS_SET_ASIDE_FOR_STOP);
+            long edge = order.instrument.bandEdge(order.side);
+            boolean withinBand = order.atMarket || (order.buys() ? order.price <= edge : order.price >= edge);
+            if (way.clearOfExcess(quantity, venue.versionChangedAt) && withinBand) {
+                return false;
+            }
+        }
+        order.open = quantity > 0 ? quantity : order.open;
+        return true;
+    }
+
+    /** Returns how many it has looked at. */
+    private int clearFirstOrders(Order stop) {
+        List<Order> first = stop.account.firstOrdersOn(stop.instrument);
+        List<Order> plain = first.stream().filter(Order::isPlainAndActive).toList();
+        List<Order> spared = plain.stream()
+                .filter(order -> order.isStopLossReleasedAfter(venue.versionChangedAt))
+                .limit(200)
+                .toList();
+        cancelling.cancelEach(
+                plain.stream().filter(order -> !spared.contains(order)).toList(), CancelReason.ReduceOnly);
+        return first.size();
     }
 
     private void checkValues(Order order, long price, long quantity, long trigger) {

@@ -99,7 +99,14 @@ final class Trading {
 
     /** Checks 8 to 10 of a new order, with the second try that a close has. */
     void checkNewAgainstRiskAndBook(Order order) {
-        boolean mayTryAgain = venue.version >= 5
+        if (venue.version >= 6 && order.reduceOnly && !order.mayRest() && isObstructed(order, order.open)) {
+            Way way = new Way(order);
+            way.clearOfExcess(order.open, venue.versionChangedAt);
+            order.price = order.atMarket ? marketPrice(order) : order.price;
+            checkThrough(way, order, Case.EXCESS_SET_ASIDE_FOR_CLOSE);
+            return;
+        }
+        boolean mayTryAgain = venue.version == 5
                 && order.reduceOnly
                 && !order.mayRest()
                 && order.open <= order.position.opposite(order.side)
@@ -114,12 +121,33 @@ final class Trading {
         if (!order.position.isClosedBy(order.side, order.open)) {
             way.clearOfPlainOrders(true, venue.versionChangedAt);
         }
+        checkThrough(way, order, Case.WAY_MADE_FOR_CLOSE);
+    }
+
+    /** From version 6, for a reduce-only order of that quantity. */
+    boolean isObstructed(Order order, long quantity) {
+        long opposite = order.position.opposite(order.side);
+        if (!Numbers.between(quantity, 1, opposite) || order.position.open(order.side) + quantity <= opposite) {
+            return false;
+        }
+        if (order.mayRest() || order.position.reducing(order.side) > 0) {
+            return true;
+        }
+        long price = order.atMarket ? order.instrument.bandEdge(order.side) : order.price;
+        Order trial = new Order(order.id, order.account, order.instrument, order.side, price, quantity);
+        trial.session = order.session;
+        trial.reduceOnly = true;
+        trial.setReservation(venue);
+        return Rejection.reasonOf(() -> risk.check(trial)) != null;
+    }
+
+    private void checkThrough(Way way, Order order, Case ifPassed) {
         charge(order.session, way.lookedAt / 10, Case.MEETINGS_CHARGED);
         boolean passed = false;
         try {
             checkRiskAndBook(order);
             passed = true;
-            venue.count(Case.WAY_MADE_FOR_CLOSE);
+            venue.count(ifPassed);
         } finally {
             way.finish(passed, cancelling);
         }
@@ -140,6 +168,10 @@ final class Trading {
         int meetings = matching.enter(order);
         charge(order.session, meetings, Case.MEETINGS_CHARGED);
         return meetings;
+    }
+
+    int lookedAtInTrimming() {
+        return matching.lookedAt;
     }
 
     /** From check 2 of a replace on, for an order that rests.
@@ -219,6 +251,9 @@ final class Trading {
     }
 
     private long marketPrice(Order order) {
+        if (venue.version >= 6) {
+            return order.instrument.perpetual ? risk.affordablePrice(order) : order.instrument.bandEdge(order.side);
+        }
         boolean closing = venue.version >= 5
                 ? Numbers.between(order.open, 1, order.position.opposite(order.side))
                 : order.position.isClosedBy(order.side, order.open);
