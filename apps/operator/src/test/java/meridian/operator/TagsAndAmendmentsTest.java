@@ -235,9 +235,8 @@ class TagsAndAmendmentsTest {
     void theAccountThatADryRunNamesIsLiquidatedByTheAmendment() {
         openTrader(25, "110");
         openTrader(26, "100000");
-        succeed(
-                "list-instrument X-PERP --price 100 --tick 0.01 --lot 0.1 --allow-fewer-feeds --index-timeout-ms 600000");
-        succeed("set-feeds X-PERP --none --allow-fewer-feeds");
+        succeed("list-instrument X-PERP --price 100 --tick 0.01 --lot 0.1 --index-timeout-ms 600000");
+        succeed("set-feeds X-PERP --none");
         succeed("order sell 10 X-PERP 100 -s 26");
         succeed("order buy 10 X-PERP 100 -s 25");
         succeed("set-index X-PERP 98");

@@ -237,11 +237,13 @@ class VenueCommandsTest {
     @Test
     void aPerpetualOpensOnlyOnceAQuorumOfItsDeclaredFeedsHasSpoken() {
         String listing = "list-instrument DOT-PERP --price 100 --tick 0.01 --lot 1 --index-timeout-ms 600000 --feeds ";
-        assertThat(refusal(listing + "2,4")).contains("three price feeds", "--allow-fewer-feeds");
+        assertThat(refusal(listing + "2,4")).contains("three price feeds");
+        assertThat(refusal(listing + "2 --allow-fewer-feeds")).contains("--allow-fewer-feeds");
         assertThat(refusal(listing + "2,4,11")).contains("--kind pricefeed");
         assertThat(refusal(listing + "2,4,4")).contains("different session IDs");
         assertThat(refusal(listing + "2,4,5 --quorum 1")).contains("more than half");
         succeed(listing + "2,4,5");
+        assertThat(refusal("set-feeds DOT-PERP 2")).contains("three price feeds");
         assertThat(refusal("order buy 1 DOT-PERP 99")).contains("NoPriceQuorum");
         assertThat(succeed("book DOT-PERP")).contains("2 (silent), 4 (silent), 5 (silent); quorum 2", "only closing");
         assertThat(succeed("set-index DOT-PERP 100.5")).contains("is now 100.50", "only closing orders");
@@ -256,7 +258,7 @@ class VenueCommandsTest {
     @Test
     void aPriceCeilingIsNamedWhenItIsNearAndCanBeRaisedWhileTrading() {
         succeed("list-instrument MOON-PERP --price 100 --max-price 100 --tick 0.01 --lot 1");
-        succeed("set-feeds MOON-PERP --none --allow-fewer-feeds");
+        succeed("set-feeds MOON-PERP --none");
         await(
                 "the event",
                 () -> risk().json().toString().contains("price_near_ceiling")
@@ -277,7 +279,7 @@ class VenueCommandsTest {
     @Order(Integer.MAX_VALUE)
     void aPriceThatConfirmsOnlyPartOfAJumpIsNotCalledTheIndex() {
         succeed("list-instrument ADA-PERP --price 100 --tick 0.01 --lot 1 --index-timeout-ms 600000");
-        succeed("set-feeds ADA-PERP --none --allow-fewer-feeds");
+        succeed("set-feeds ADA-PERP --none");
         refusal("set-index ADA-PERP 110");
 
         assertThat(refusal("set-index ADA-PERP 130")).contains("is now 110.00", "not trusted", "send it again");
@@ -290,7 +292,7 @@ class VenueCommandsTest {
         succeed("deposit 22 2100000 USD --reference margin");
         succeed(
                 "list-instrument SOL-PERP --price 100 --tick 0.01 --lot 1 --tier-quantity 1000000 --max-quantity 200000 --index-timeout-ms 600000");
-        succeed("set-feeds SOL-PERP --none --allow-fewer-feeds");
+        succeed("set-feeds SOL-PERP --none");
         succeed("order sell 200000 SOL-PERP 100 --session 10");
         succeed("order buy 200000 SOL-PERP 100 --session 22");
 

@@ -306,13 +306,11 @@ public abstract class OperatorRequests {
     }
 
     /**
-     * Replaces a book's price feeds. With none, its index is set by hand.
+     * Replaces a book's price feeds. A perpetual needs three or more, since fewer cannot outvote a wrong one. With none, an operator sets its index.
      *
      * @param quorum more than half of them, or 0 for the least such number
-     * @param allowFewerFeeds whether a perpetual may have fewer than three, which cannot outvote a wrong one
      */
-    public CompletableFuture<Response.Done> setFeeds(
-            int instrumentId, List<Integer> sessionIds, int quorum, boolean allowFewerFeeds) {
+    public CompletableFuture<Response.Done> setFeeds(int instrumentId, List<Integer> sessionIds, int quorum) {
         if (sessionIds.size() > SetFeedsEncoder.feedsLength()) {
             throw new IllegalArgumentException("a book has at most " + SetFeedsEncoder.feedsLength() + " feeds");
         }
@@ -321,7 +319,7 @@ public abstract class OperatorRequests {
                     .wrapAndApplyHeader(buffer, 0, header())
                     .instrumentId(int16(instrumentId))
                     .quorum(uint8(quorum))
-                    .allowFewerFeeds(flag(allowFewerFeeds));
+                    .allowFewerFeeds(flag(sessionIds.isEmpty()));
             for (int place = 0; place < sessionIds.size(); place++) {
                 request.feeds(place, sessionIds.get(place));
             }

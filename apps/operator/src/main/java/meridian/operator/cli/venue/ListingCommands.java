@@ -10,7 +10,6 @@ import meridian.operator.cli.OperatorCommand;
 import meridian.operator.venue.Catalogue;
 import meridian.operator.venue.ListingLimits;
 import meridian.operator.venue.ListingTerms;
-import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -99,9 +98,7 @@ public final class ListingCommands {
                     "Listed " + symbol + " as instrument " + id,
                     operator -> operator.listInstrument(listing -> {
                         terms.encode(listing, id, symbol, baseAsset, catalogue.asset(quote));
-                        listing.auctionMillis(auctionMillis)
-                                .quorum((short) quorum)
-                                .allowFewerFeeds(feedOptions.allowFewerFeeds ? Flag.Yes : Flag.No);
+                        listing.auctionMillis(auctionMillis).quorum((short) quorum);
                         for (int place = 0; place < feeds.size(); place++) {
                             listing.feeds(place, feeds.get(place));
                         }

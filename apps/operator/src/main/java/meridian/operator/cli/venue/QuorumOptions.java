@@ -15,21 +15,13 @@ final class QuorumOptions {
             "each feed must be a session that was opened with --kind pricefeed",
             RejectReason.TooFewFeeds,
             "a perpetual needs three price feeds, so that two can outvote a wrong one. Open them with"
-                    + " 'open-session ID --kind pricefeed', or accept the risk with --allow-fewer-feeds");
+                    + " 'open-session ID --kind pricefeed'");
 
     @Option(
             names = "--quorum",
             paramLabel = "N",
             description = "How many feeds must bear a price out. Default: a majority.")
     private Integer quorum;
-
-    // Lets a test or a small market do with two feeds, one or none; there is no gain in speed. It is off because one
-    // wrong feed can then move or hold the mark. Turn it on only if the fund can bear that (journal/230).
-    @Option(
-            names = "--allow-fewer-feeds",
-            description =
-                    "Let a perpetual have fewer than three feeds. One wrong feed can then have traders liquidated.")
-    boolean allowFewerFeeds;
 
     /** Returns the quorum to send. The venue would say only {@code InvalidField}, whatever is wrong. */
     int checkedFor(List<Integer> feeds) {

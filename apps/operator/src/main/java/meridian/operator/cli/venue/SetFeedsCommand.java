@@ -44,7 +44,7 @@ public final class SetFeedsCommand extends OperatorCommand {
         int id = Catalogue.instrumentId(venue(), symbol);
         return request(
                 none ? "Instrument " + id + " now has no feeds" : "The feeds of instrument " + id + " are now " + feeds,
-                operator -> operator.setFeeds(id, feeds, quorum, options.allowFewerFeeds),
+                operator -> operator.setFeeds(id, feeds, quorum),
                 QuorumOptions.EXPLANATIONS);
     }
 }
