@@ -26,4 +26,5 @@ A reduce-only order that a trader sends at once is judged as before. Its sender 
 
 ## Cost
 
-Such a release looks at up to 10,000 of the account's orders on the book, which counts as follow-up work. Orders beyond those can still block it.
+Such a release looks at up to 10,000 of the account's orders on the book, which counts as follow-up work. In version 5, orders beyond those could still block it.
+From version 6 the stop then cancels those 10,000 and has another turn ([journal 881](../881-one-ranking-of-the-orders-that-make-way.md)): `ManyOrdersTest.ordersBeyondTheFirstTenThousandDoNotBlockAStopLoss`, which failed before.

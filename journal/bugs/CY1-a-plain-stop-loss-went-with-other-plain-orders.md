@@ -1,6 +1,6 @@
 # CY1: A stop-loss that is not reduce-only was cancelled with other plain orders
 
-Status: partly fixed. Such a stop-loss still goes before a reduce-only order to take profit does, and if one of them must go, all do.
+Status: fixed.
 
 Found by: a review of the fixes of [RE1](RE1-a-take-profit-got-a-stop-loss-cancelled.md) and [CO5](CO5-a-take-profit-blocked-a-stop-loss.md). It was shown in the core's scenarios, and not on real processes.
 
@@ -14,14 +14,14 @@ Making way took every order on that side that was not reduce-only.
 
 ## Fix
 
-It first takes those that are not released stop-losses, and takes the rest only if that was not enough. An immediate close makes way in the same two steps.
+Version 5 first takes those that are not released stop-losses, and the rest only if that was not enough. Such a stop-loss still went before a reduce-only order to take profit, and if one of them had to go, all did.
 
-To mend the rest, plain and reduce-only orders need one ranking. That has not been tried.
+From version 6, plain and reduce-only orders have one ranking, and only the excess is taken ([journal 881](../881-one-ranking-of-the-orders-that-make-way.md)).
 
 ## Test
 
-`StopsTest.aStopLossThatIsNotReduceOnlyStaysIfItFits` failed without the fix. `itAlsoOutlastsAReduceOnlyOrderToTakeProfit` is expected to fail.
+`StopsTest.aStopLossThatIsNotReduceOnlyStaysIfItFits` failed without the first fix. `itAlsoOutlastsAReduceOnlyOrderToTakeProfit` and `MakingWayTest` failed without the second.
 
 ## Cost
 
-If the first step is not enough, the account's orders on that book are looked at twice.
+An order can now shrink without its owner's asking.

@@ -1,6 +1,6 @@
 # M12: One wrong price feed of three could set the mark, or stop liquidation
 
-Status: partly fixed. With too few price feeds, a wrong or frozen price can cost the insurance fund or bystanders money.
+Status: partly fixed. No command makes a perpetual with one feed or two any more. One from an earlier release keeps them, and a program that writes its own listings can still ask for them.
 
 Found by: a model's test of the rules and a review of the fix for K12, each on real processes.
 
@@ -84,4 +84,12 @@ Two holes were left, because the venue learnt of its feeds by hearing them. A wr
 
 The tests are `BrokenFeedTest.norByBeingTheFirstEverToSpeak` and `DeclaredFeedsTest`. Each siege with three feeds now ends with the thieves' feed outliving the other two.
 
-What is left cannot be mended. Without a quorum, the sequence has no true price for any rule to act on, and a lone feed that is wrong writes the same records as one that reports a true jump. `PricesTest.norDoThoseOfABooksOnlyFeed` is expected to fail.
+No rule can make so few feeds safe. Without a quorum, the sequence has no true price for any rule to act on, and a lone feed that is wrong writes the same records as one that reports a true jump. `PricesTest.norDoThoseOfABooksOnlyFeed` is expected to fail.
+
+## The option is gone
+
+`--allow-fewer-feeds` and the Java client's argument for it are removed. `VenueCommandsTest.aPerpetualOpensOnlyOnceAQuorumOfItsDeclaredFeedsHasSpoken` checks that neither a listing nor `set-feeds` takes fewer than three.
+The runbooks no longer offer to trust the last feed. An operator sets the price by hand, which keeps the book to closing orders.
+
+The core still honours the field, and that is what is left. To refuse it under a new cluster version, or to let such a book only close, is one condition in `FeedDeclaration`.
+But the benchmark, the outsider's default schedules and its annex all price their perpetuals by one feed. They must first have three, which changes the workload of every fault test, so that has not been done.

@@ -1,6 +1,6 @@
 # RZ1: A stop that was not reduce-only cancelled a stop-loss that was
 
-Status: open.
+Status: fixed.
 
 Found by: the outside test of the core and its record, twice on real processes.
 
@@ -14,9 +14,12 @@ If the first stop is the plain one, this is [CY1](CY1-a-plain-stop-loss-went-wit
 
 ## Fix
 
-None has been tried. The detailed rules give this result, so a fix needs a new cluster version, in which plain and reduce-only orders have one ranking.
-The manual said that stop-losses which together fit a position never cancel each other. Since CY1 it says that only of reduce-only ones, which is no fix.
+From cluster version 6, plain and reduce-only orders have one ranking, in which stop-losses come last, and only the excess is taken ([journal 881](../881-one-ranking-of-the-orders-that-make-way.md)). The offer of 10 goes, and both stops stay.
 
 ## Test
 
-`StopsTest.norDoesItsReleaseCancelOneThatFits` is expected to fail.
+`MakingWayTest.twoStopLossesThatFitOutlastAnOfferWhicheverIsReduceOnly` failed without the fix.
+
+## Cost
+
+A plain order can be cancelled or reduced to spare a stop-loss. If the account has 100 orders or more, only a stop or a close does that.
