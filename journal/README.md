@@ -423,6 +423,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 ## Release 0.6.0
 
 - [851](851-removing-the-unsafe-ways.md) Unsafe ways are removed, and doubt is not called a loss
+- [880](880-no-debt-by-rounding.md) No debt by rounding
+- [881](881-one-ranking-of-the-orders-that-make-way.md) One ranking of the orders that make way
+- [882](882-the-widest-price-that-an-account-can-afford.md) The widest price that an account can afford
 - [910](910-the-arbiter-is-a-voter.md) The arbiter is a voter, and there is no lease
 - [911](911-a-bounded-loss.md) A bounded loss for sites that are far apart
 - [930](930-a-restored-venue-waits-for-its-operator.md) A restored venue waits for its operator
@@ -457,7 +460,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X44](bugs/X44-tests-that-failed-once.md) Some tests have failed once on a starved machine
 - [CY2](bugs/CY2-an-old-web-server-and-a-new-reason.md) A web server of 0.4.0 cannot read a reason of version 5
 - [FY3](bugs/FY3-a-repeat-that-an-absent-archive-has-is-skipped.md) A repeat that only an absent archive has is gap-filled
-- [RZ1](bugs/RZ1-a-plain-stop-cancelled-a-stop-loss.md) A stop that was not reduce-only cancelled a stop-loss that was
 
 ### Partly fixed
 
@@ -500,10 +502,13 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [KD2](bugs/KD2-the-new-column-waited-behind-a-dump.md) The history's new column waited behind a dump, and blocked every reader
 - [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
-- [CY1](bugs/CY1-a-plain-stop-loss-went-with-other-plain-orders.md) A stop-loss that is not reduce-only was cancelled with other plain orders
 
 ### Fixed
 
+- [KN1](bugs/KN1-rounding-overdrew-an-empty-fund.md) Rounding overdrew an empty fund, and stopped every withdrawal
+- [HL1](bugs/HL1-market-orders-failed-at-high-leverage.md) Market orders and stop-losses failed on a book of high leverage
+- [RZ1](bugs/RZ1-a-plain-stop-cancelled-a-stop-loss.md) A stop that was not reduce-only cancelled a stop-loss that was
+- [CY1](bugs/CY1-a-plain-stop-loss-went-with-other-plain-orders.md) A stop-loss that is not reduce-only was cancelled with other plain orders
 - [KN10](bugs/KN10-a-restore-revived-a-revoked-key.md) A restore revived a revoked key
 - [KN11](bugs/KN11-a-bad-read-ended-the-backup.md) One bad read of its place ended a continuous backup
 - [HS1](bugs/HS1-a-reader-left-a-front-end-that-had-recovered.md) A reader gave up its login for the front end that it was at
