@@ -72,7 +72,7 @@ def leave_one_witness(trial, cluster, with_its_snapshots):
     def asks():
         return "waiting for an operator" in str(survivor.status().get("not_ready"))
 
-    with trial.window("held"), trial.window("outage"), trial.window("deaf"):
+    with trial.window("outage"), trial.window("deaf"):
         cluster.kill(lost)
         for node in lost:
             node.wipe()
@@ -128,7 +128,7 @@ def lose_quorum(trial, cluster, lost):
     def saying(words):
         return [node for node, status in cluster.statuses(cluster("sequencer")).items() if words in str(status.get("not_ready"))]
 
-    with trial.window("outage"), trial.window("deaf"):
+    with trial.window("held"), trial.window("outage"), trial.window("deaf"):
         cluster.kill(lost)
         for node in lost:
             node.wipe()
