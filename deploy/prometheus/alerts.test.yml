@@ -245,6 +245,18 @@ tests:
       - {eval_time: 8m, expr: *firing, exp_samples: [{labels: '{alertname="VenueNearCapacity"}', value: 1}]}
       - {eval_time: 16m, expr: *firing, exp_samples: [{labels: '{alertname="HeapTooSmallForCapacity",node="a"}', value: 1}]}
 
+  - name: tags are forgotten, at first only after an hour
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_tag_memory_seconds{node="a"}', values: -1x4 3600x4 40x4 400x4}
+      - {series: 'meridian_tag_memory_seconds{node="starting"}', values: -1x20}
+    promql_expr_test:
+      - {eval_time: 3m, expr: *firing, exp_samples: []}
+      - {eval_time: 8m, expr: *firing, exp_samples: []}
+      - {eval_time: 13m, expr: *firing, exp_samples: [{labels: '{alertname="TagMemoryShort"}', value: 1}]}
+      - {eval_time: 18m, expr: *firing, exp_samples: []}
+
   - name: keys grow old, and one machine misses a revocation
     interval: 1m
     input_series:

@@ -122,6 +122,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} could run out of memory before the venue refuses orders"
           runbook: runbooks/venue-near-capacity.md
+      - alert: TagMemoryShort
+        expr: min(meridian_tag_memory_seconds >= 0) < 300
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some session's tags are remembered for only {{ $value }} s, so a later resend can make a second order"
+          runbook: runbooks/short-tag-memory.md
 
   - name: meridian-slack
     rules:

@@ -202,7 +202,10 @@ async function replaysAtAnotherServer() {
   const { id } = await bob.createOrder(SPOT, 'limit', 'buy', 0.1, 59_000, { clientOrderId: name.orderLinkId });
 
   const second = await startWebServer();
-  for (const { send } of requests) assert.match((await send(undefined, undefined, second.url)).retMsg, /has had its answer/);
+  for (const { send, code } of requests) {
+    // A rejected order gets its rejection again, though the ask that it would have taken has gone.
+    assert.match((await send(undefined, undefined, second.url)).retMsg, code === 170210 ? /^WouldTake/ : /has had its answer/);
+  }
   const race = signed('amend', JSON.stringify({ ...name, price: '59001' }));
   const answers = await Promise.all([url, second.url, url].map((server) => race(undefined, undefined, server)));
   assert.deepEqual(answers.map((answer) => answer.retCode).sort(), [0, 10002, 10002]);

@@ -50,7 +50,8 @@ export function place(client, symbol, side, amount, price, params = {}) {
   const named = { clientOrderId: randomUUID(), ...params };
   return patiently(() => client.createOrder(symbol, 'limit', side, amount, price, named)).then(
     (order) => order.id,
-    (failure) => /"retCode":110072.*"orderId":"([^"]+)"/.exec(failure.message)?.[1] ?? Promise.reject(failure),
+    (failure) => /"retCode":110072.*"orderId":"([^"]+)"/.exec(failure.message)?.[1] ??
+      (/rejected for good/.test(failure.message) && !params.clientOrderId ? place(client, symbol, side, amount, price, params) : Promise.reject(failure)),
   );
 }
 

@@ -103,6 +103,13 @@ class TagsAndAmendmentsTest {
         cluster.start(leader);
         cluster.awaitReady(PATIENCE);
         assertThat(succeed("move-funds 0.5 USD --from 73 --to 72 -s 72")).contains("Moved 0.5");
+        assertThat(refusal("move-funds 0.50 USD --from 73 --to 72 -s 72")).contains("nothing was moved", "--reference");
+        succeed("move-funds 0.5 USD --from 73 --to 72 -s 72 --reference second");
+        assertThat(refusal("move-funds 0.5 USD --from 73 --to 72 -s 72 --reference second"))
+                .contains("DuplicateReference");
+        assertThat(refusal("move-funds 1 USD --from 73 --to 72 -s 72 --reference second"))
+                .contains("has NOT been");
+        succeed("move-funds 0.5 USD --from 72 --to 73 -s 72");
         assertThat(read("account 73 -s 72")).contains("3999.5", "fee tier 3", "sub-account of account 72");
         assertThat(read("account -s 72")).contains("sub-accounts are [73]");
         assertThat(refusal("account 72 -s 73")).contains("NotPermitted");

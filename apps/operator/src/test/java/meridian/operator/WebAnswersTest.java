@@ -28,7 +28,7 @@ class WebAnswersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"requests", "reads", "bybit", "guards", "outages", "loss"})
+    @ValueSource(strings = {"requests", "reads", "bybit", "copies", "guards", "outages", "loss"})
     void everyScenePasses(String script) throws Exception {
         ccxt.run(script + ".test.js");
     }

@@ -37,8 +37,16 @@ public sealed interface Response {
 
     record LoggedOut(Header header, int epoch) implements Response {}
 
-    /** If a limit was passed, {@code allowed} is that limit and {@code actual} the value that passed it. Otherwise both are 0. */
-    record Rejected(Header header, RejectReason reason, long detail, long allowed, long actual) implements Response {}
+    /** If a limit was passed, {@code allowed} is that limit and {@code actual} the value that passed it. Otherwise both are 0.
+     *
+     * @param finalForTag whether this has used up the order's tag, so that any other order with it gets the same rejection
+     */
+    record Rejected(Header header, RejectReason reason, long detail, long allowed, long actual, boolean finalForTag)
+            implements Response {
+        public Rejected(Header header, RejectReason reason, long detail, long allowed, long actual) {
+            this(header, reason, detail, allowed, actual, false);
+        }
+    }
 
     record OrderAccepted(Header header, int instrumentId, Side side, long price, long quantity, ExtendedTerms extended)
             implements Response {

@@ -59,7 +59,8 @@ public final class Responses {
                         fields.reason(),
                         fields.detail(),
                         hasFigures ? fields.allowed() : 0,
-                        hasFigures ? fields.actual() : 0);
+                        hasFigures ? fields.actual() : 0,
+                        sbe.version() >= RejectedDecoder.finalForTagSinceVersion() && fields.finalForTag() == Flag.Yes);
             }
             case OrderAcceptedDecoder.TEMPLATE_ID -> {
                 var fields = new OrderAcceptedDecoder().wrapAndApplyHeader(message, offset, sbe);

@@ -175,8 +175,18 @@ public final class TraderClient implements AutoCloseable {
                         .assetId(int16(protection.assetId())));
     }
 
-    /** Moves that many atoms between two of the session's account and its sub-accounts. */
+    /** Moves that many atoms between two of the session's account and its sub-accounts. Each call is a move of its own. */
     public CompletableFuture<Response.Done> moveFunds(int fromAccountId, int toAccountId, int assetId, long amount) {
+        return moveFunds(fromAccountId, toAccountId, assetId, amount, 0);
+    }
+
+    /**
+     * The same, and safe to call again when in doubt, from any session of the account. A repeat is rejected with {@code DuplicateReference}.
+     *
+     * @param reference any number but 0, such as {@link meridian.protocol.ReferenceText#number} makes of a text
+     */
+    public CompletableFuture<Response.Done> moveFunds(
+            int fromAccountId, int toAccountId, int assetId, long amount, long reference) {
         return session.call(
                 Response.Done.class,
                 buffer -> new MoveFundsEncoder()
@@ -185,7 +195,7 @@ public final class TraderClient implements AutoCloseable {
                         .toAccountId(toAccountId)
                         .assetId(int16(assetId))
                         .amount(amount)
-                        .reference(0));
+                        .reference(reference));
     }
 
     /** Has all the session's orders cancelled unless this is called again within that time, from 500 ms to 10 minutes. Zero turns it off. */

@@ -3,6 +3,7 @@ package meridian.replica;
 import java.lang.ref.WeakReference;
 import meridian.core.Core;
 import meridian.core.store.Store;
+import meridian.core.view.TagMemoryView;
 import meridian.platform.Node;
 import meridian.platform.memory.HeapKeeper;
 
@@ -19,6 +20,7 @@ final class CoreMemory {
     private volatile long footprintBytes;
     private volatile long roomBytes;
     private volatile long heapNeededBytes;
+    private volatile TagMemoryView tags = new TagMemoryView(0, 0, TagMemoryView.FOR_EVER, TagMemoryView.FOR_EVER);
 
     CoreMemory(Node node) {
         keeper = new HeapKeeper(node);
@@ -32,6 +34,19 @@ final class CoreMemory {
         node.admin().gauge("capacity", "The most orders that may be open", () -> capacity);
         node.admin().gauge("footprint_bytes", "The most memory that the state can have taken", () -> footprintBytes);
         node.admin().gauge("room_bytes", "The footprint beyond which the venue refuses to grow", () -> roomBytes);
+        node.admin()
+                .gauge("tags_remembered", "Tags of ended and rejected orders that the venue knows", () -> tags.tags());
+        node.admin().gauge("tag_memory_bytes", "The room that those take", () -> tags.bytes());
+        node.admin()
+                .gauge(
+                        "tag_memory_seconds",
+                        "How far back every session's tags are known, or -1 if none has been forgotten",
+                        () -> tags.seconds());
+        node.admin()
+                .gauge(
+                        "traded_tag_memory_seconds",
+                        "The same for the tags of orders that traded",
+                        () -> tags.tradedSeconds());
         node.admin().gauge("heap_max_bytes", "The most that the heap can grow to", Runtime.getRuntime()::maxMemory);
         node.admin()
                 .gauge(
@@ -63,6 +78,7 @@ final class CoreMemory {
         footprintBytes = core.footprintBytes();
         roomBytes = core.roomBytes();
         heapNeededBytes = core.heapNeededBytes();
+        tags = core.tagMemory();
         keeper.poll(nowNanos, (Store.liesInHeap() ? stateBytes : 0) + archiveBytes, core.sequence());
     }
 }

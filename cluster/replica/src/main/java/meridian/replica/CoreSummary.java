@@ -4,6 +4,7 @@ import meridian.core.Core;
 import meridian.core.view.ControlView;
 import meridian.core.view.NodeView;
 import meridian.core.view.StorageView;
+import meridian.core.view.TagMemoryView;
 import meridian.core.view.VersionView;
 
 /**
@@ -31,6 +32,7 @@ record CoreSummary(
         long footprintBytes,
         long roomBytes,
         long heapNeededBytes,
+        TagMemoryView tagMemory,
         boolean tooFullForVersionFive,
         StorageView storage,
         boolean riskIsCurrent,
@@ -64,6 +66,7 @@ record CoreSummary(
                 core.footprintBytes(),
                 core.roomBytes(),
                 core.heapNeededBytes(),
+                core.tagMemory(),
                 control.isTooFullForVersionFive(),
                 control.storage(),
                 core.riskIsCurrent(),

@@ -21,6 +21,7 @@ import meridian.core.store.SpareSlabs;
 import meridian.core.trading.Margin;
 import meridian.core.trading.Trading;
 import meridian.core.view.ExchangeView;
+import meridian.core.view.TagMemoryView;
 import meridian.core.wire.Input;
 import meridian.core.wire.Output;
 import meridian.core.wire.Publisher;
@@ -307,6 +308,10 @@ public final class Core extends ExchangeView implements RecordHandler {
     /** The heap with which the venue, as it is now, could be filled to its capacity for orders. */
     public long heapNeededBytes() {
         return state.footprint.heapNeededBytes();
+    }
+
+    public TagMemoryView tagMemory() {
+        return TagMemoryView.of(state);
     }
 
     /** How many accounts and positions this copy has looked at to work out margins and the cover. */

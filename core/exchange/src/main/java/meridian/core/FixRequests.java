@@ -7,8 +7,8 @@ import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.StopQueues;
 import meridian.core.state.Tag;
+import meridian.core.state.TagOutcome;
 import meridian.core.state.Tags;
-import meridian.core.store.Table;
 import meridian.core.wire.FixReports;
 import meridian.core.wire.Input;
 import meridian.protocol.Envelope;
@@ -42,10 +42,15 @@ final class FixRequests {
     private final Order order;
     private final Tag tag = new Tag();
     private boolean isInTurn;
+    private boolean isCopyOfAnOrder;
     private RejectReason flaw;
 
-    /** The tag of the order that an answer describes, or {@code NONE}. */
-    private int named;
+    private long deadlineNanos;
+
+    /** The order that an answer describes, if there is one. */
+    private final TagOutcome named = new TagOutcome();
+
+    private boolean isNamed;
 
     FixRequests(Input input, State state, FixReports reports) {
         this.input = input;
@@ -75,6 +80,7 @@ final class FixRequests {
         }
         engine.setReceived(request.msgSeqNum());
         account.moveTo(session.account());
+        deadlineNanos = input.deadline();
         flaw = findFlaw(session, request.kind());
         if (flaw == null && request.kind() != FixRequestKind.Status) {
             unload();
@@ -85,34 +91,62 @@ final class FixRequests {
         return flaw;
     }
 
+    /** Whether the present request is a {@code FixRequest} in its turn. */
+    boolean isInTurn() {
+        return isInTurn;
+    }
+
+    /** For one that is in turn. */
+    boolean takesATag() {
+        return request.kind() == FixRequestKind.NewOrder || request.kind() == FixRequestKind.Replace;
+    }
+
+    boolean isResent() {
+        return isInTurn && request.resent() == Flag.Yes;
+    }
+
+    /** Its cargo's. An order that was shed has none, but was still in time. One that the front end could not read may be of any age. */
+    long deadlineNanos() {
+        return deadlineNanos != 0 || request.faultyTag() != 0 ? deadlineNanos : state.venue.nowNanos();
+    }
+
+    RejectReason flawOr(RejectReason refusal) {
+        return flaw != null ? flaw : refusal;
+    }
+
+    /** The engine is told this reason, whatever the flaw was. */
+    void overrule(RejectReason reason) {
+        flaw = reason;
+    }
+
     /** @param refusal null if the request has had another outcome */
     void end(Session session, RejectReason refusal) {
         if (isInTurn && (refusal != null || request.kind() == FixRequestKind.Status)) {
-            boolean isStatus = refusal == null || (flaw == RejectReason.DuplicateTag && request.resent() == Flag.Yes);
-            boolean hasEnded = named != Table.NONE && !pickUp();
+            boolean isStatus = refusal == null || (isCopyOfAnOrder && request.resent() == Flag.Yes);
+            boolean hasEnded = isNamed && !pickUp();
             if (hasEnded) {
-                tags.recall(named, order);
+                named.recall(account.id(), order);
             }
             reports.answer(
                     session,
                     isStatus ? FixExecType.Status : FixExecType.Refused,
-                    flaw != null ? flaw : refusal,
-                    named == Table.NONE ? null : order,
+                    flawOr(refusal),
+                    isNamed ? order : null,
                     hasEnded);
         }
+        isInTurn = false;
         reports.endAnswering();
     }
 
     /** A copy is known as one before anything else, so that no other rejection can be taken for the fate of its order. */
     private RejectReason findFlaw(Session session, FixRequestKind kind) {
         request.getClOrdId(tag.bytes, 0);
-        named = kind == FixRequestKind.NewOrder || kind == FixRequestKind.Replace ? findTag() : Table.NONE;
-        boolean isDuplicate = named != Table.NONE;
+        boolean isDuplicate = takesATag() && lookUp();
+        isNamed = isCopyOfAnOrder = isDuplicate && named.rejection() == null;
         boolean namesAnOrder = kind != FixRequestKind.NewOrder && kind != FixRequestKind.MassCancel;
-        if (namesAnOrder && !(isDuplicate && request.resent() == Flag.Yes)) {
+        if (namesAnOrder && !(isCopyOfAnOrder && request.resent() == Flag.Yes)) {
             request.getOrigClOrdId(tag.bytes, 0);
-            int found = findTag();
-            named = found != Table.NONE && tags.session(found) == session.id() ? found : Table.NONE;
+            isNamed = lookUp() && named.session() == session.id();
         }
         if (isDuplicate) {
             return RejectReason.DuplicateTag;
@@ -121,24 +155,23 @@ final class FixRequests {
             return RejectReason.InvalidField;
         }
         if (kind == FixRequestKind.Status) {
-            return named == Table.NONE ? RejectReason.UnknownOrder : null;
+            return isNamed ? null : RejectReason.UnknownOrder;
         }
         RejectReason refusal = namesAnOrder ? checkChange(kind) : null;
         return refusal != null || hasCargoFor(kind) ? refusal : RejectReason.Malformed;
     }
 
-    private int findTag() {
-        int row = tag.pack() ? tags.find(account.id(), tag) : Table.NONE;
-        return row == Table.NONE ? row : tags.latest(row);
+    private boolean lookUp() {
+        return tag.pack() && tags.lookUp(account.id(), tag, named);
     }
 
     private boolean pickUp() {
-        return tags.isOpen(named) && state.openOrders.find(account, tags.session(named), tags.orderRef(named), order);
+        return named.isOpen() && state.openOrders.find(account, named.session(), named.orderRef(), order);
     }
 
     /** The front end has scaled the numbers for the instrument that was named, so that must be the order's. */
     private RejectReason checkChange(FixRequestKind kind) {
-        if (named == Table.NONE || !pickUp()) {
+        if (!isNamed || !pickUp()) {
             return RejectReason.UnknownOrder;
         }
         if (request.instrumentId() != order.instrument() || request.code() != '0' + order.sideCode()) {
@@ -151,7 +184,7 @@ final class FixRequests {
         if (!tag.pack() || tag.isEmpty() || !keepsFixedTerms() || isRuledOut()) {
             return RejectReason.InvalidField;
         }
-        return state.footprint.fitsTag(tags.countOf(account.id())) ? null : RejectReason.VenueFull;
+        return tags.mayRename(order) ? null : RejectReason.VenueFull;
     }
 
     private boolean keepsFixedTerms() {

@@ -3,8 +3,7 @@ package meridian.core;
 import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.Tag;
-import meridian.core.state.Tags;
-import meridian.core.store.Table;
+import meridian.core.state.TagOutcome;
 import meridian.core.wire.Breach;
 import meridian.core.wire.Input;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
@@ -20,6 +19,7 @@ final class OnceRequests {
     private final OnceDecoder request;
     private final ExtendedOrderDecoder order;
     private final Tag tag = new Tag();
+    private final TagOutcome taken = new TagOutcome();
 
     OnceRequests(Input input, State state, Breach breach) {
         this.input = input;
@@ -44,20 +44,23 @@ final class OnceRequests {
         return isFresh;
     }
 
+    /** Before it is opened. */
+    long madeMillis() {
+        return request.madeAt();
+    }
+
     RejectReason checkVersion() {
         return state.version.finalised() < 4 ? RejectReason.FeatureNotActive : null;
     }
 
     /** Whoever has lost an order's outcome, and sends the same bytes again, is told which order they made. */
     RejectReason replayed(Session session) {
-        Tags tags = state.tags;
-        int taken = Table.NONE;
-        if (input.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.BLOCK_LENGTH)) {
-            order.getTag(tag.bytes, 0);
-            taken = tag.pack() ? tags.find(session.account(), tag) : Table.NONE;
+        if (!input.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.BLOCK_LENGTH)) {
+            return RejectReason.Replayed;
         }
-        return taken == Table.NONE
-                ? RejectReason.Replayed
-                : breach.of(RejectReason.Replayed, tags.orderId(taken), tags.session(taken), tags.orderRef(taken));
+        order.getTag(tag.bytes, 0);
+        return tag.pack() && state.tags.lookUp(session.account(), tag, taken)
+                ? breach.naming(RejectReason.Replayed, taken)
+                : RejectReason.Replayed;
     }
 }

@@ -61,6 +61,7 @@ final class Requests {
     private final TimeLimits timeLimits;
     private final FixRequests fix;
     private final OnceRequests once;
+    private final FirstOutcomes firstOutcomes;
     private final Routes routes;
     private final OrderRequest newOrder;
     private final CancelRequest cancel;
@@ -91,6 +92,7 @@ final class Requests {
         this.replace = input.bindRequest(ReplaceRequest::new);
         this.fix = new FixRequests(input, state, responses.fix);
         this.once = new OnceRequests(input, state, responses.breach);
+        this.firstOutcomes = new FirstOutcomes(input, state, responses.breach, fix, responses.fix);
         this.routes = new Routes(input, state, ticket, trading, admin, responses, fix, once, () -> barred);
     }
 
@@ -101,11 +103,19 @@ final class Requests {
         long clientOrderId = session.nextClientOrderId();
         responses.breach.forget();
         boolean isFix = isFixRequest();
+        firstOutcomes.begin();
         if (isFix) {
             fix.begin(session);
+            if (fix.isResent()) {
+                firstOutcomes.onResent(session, fix.deadlineNanos());
+            }
         }
         RejectReason refusal = admit(clientOrderId);
         if (refusal != null) {
+            if (firstOutcomes.takeTag(session)) {
+                refusal = firstOutcomes.settle(session, isFix ? fix.flawOr(refusal) : refusal);
+                fix.overrule(refusal);
+            }
             long detail = switch (refusal) {
                 case ReplicaLacksRules -> ruleSwitch.lackingNode(activate);
                 case NodeLacksVersion -> versionSwitch.lackingNode(setVersion.clusterVersion());
@@ -123,6 +133,7 @@ final class Requests {
 
     void rejectUnread(int sessionId) {
         if (session.find(sessionId)) {
+            responses.breach.forget();
             responses.rejected(session, session.nextClientOrderId(), RejectReason.RejectedByOperator);
             session.countRequest();
         }
@@ -133,7 +144,11 @@ final class Requests {
         if (session.isDisabled() || session.isLocked()) {
             return session.isDisabled() ? RejectReason.SessionDisabled : RejectReason.LoginEnded;
         }
-        boolean isReplay = input.templateId() == OnceDecoder.TEMPLATE_ID && !once.open(session);
+        boolean isReplay = false;
+        if (input.templateId() == OnceDecoder.TEMPLATE_ID) {
+            firstOutcomes.onMadeAt(session, once.madeMillis());
+            isReplay = !once.open(session);
+        }
         if (Envelope.isShed(input.templateId(), input.length()) && input.isWellFramed()) {
             return RejectReason.Overloaded; // Not the trader's fault, so it is free.
         }
@@ -151,7 +166,7 @@ final class Requests {
             return barred;
         }
         int openBefore = openOrders.count();
-        RejectReason refusal = dispatch(clientOrderId);
+        RejectReason refusal = firstOutcomes.isTooOld(session) ? RejectReason.TagForgotten : dispatch(clientOrderId);
         boolean usefulCancel =
                 cancelling && (openOrders.count() < openBefore || cancelJobs.hasOneBegunBy(venue.sequence()));
         if (barred != null && !usefulCancel) {

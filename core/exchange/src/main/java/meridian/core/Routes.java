@@ -79,6 +79,7 @@ import meridian.protocol.sbe.SetSenderCompIdDecoder;
 import meridian.protocol.sbe.SetVersionDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
 import meridian.protocol.sbe.StartAuctionDecoder;
+import meridian.protocol.sbe.TriggerKind;
 import meridian.protocol.sbe.WithdrawDecoder;
 
 /** For each kind of request: the forms that it may have, who may send it, and what handles it. */
@@ -235,11 +236,14 @@ final class Routes {
     private void routeTags(ExtendedEntry extendedEntry, AccountOrders accountOrders) {
         int traders = bit(SessionKind.Trader);
         ExtendedOrderDecoder order = input.bind(new ExtendedOrderDecoder()::wrap);
-        route(
-                ExtendedOrderDecoder.TEMPLATE_ID,
-                ExtendedOrderDecoder.BLOCK_LENGTH,
-                traders,
-                id -> extendedEntry.onOrder(ticket, id, newOrder, order));
+        route(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.BLOCK_LENGTH, traders, id -> {
+            if (order.triggerKind() == TriggerKind.Either) {
+                input.overwriteByte(
+                        ExtendedOrderDecoder.triggerKindEncodingOffset(),
+                        extendedEntry.chooseKind(order).value());
+            }
+            return extendedEntry.onOrder(ticket, id, newOrder, order);
+        });
         CancelAccountOrderDecoder cancelAny = input.bind(new CancelAccountOrderDecoder()::wrap);
         route(
                 CancelAccountOrderDecoder.TEMPLATE_ID,

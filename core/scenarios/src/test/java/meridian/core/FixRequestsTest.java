@@ -104,17 +104,73 @@ class FixRequestsTest {
         buy("a", 5, 98);
         replace("b", "a", 6, 97);
         cancel("c", "b");
-        for (int count = 0; count < 4_096; count++) {
-            buy("later" + count, 1, 98);
-            cancel("c", "later" + count);
-        }
-        for (int second = 0; second <= 301; second++) {
-            send.advance(SECONDS.toNanos(1));
-            send.tick();
-        }
+        overflowTheMemory();
         buy("b", 1, 98);
         replace("a", "b", 2, 98);
         hears("Replaced a/b: 0 filled and 2 open of 2, refusal 0");
+    }
+
+    @Test
+    void aResentCopyOfARejectedOrderIsRejectedAgainThoughItCouldNowFill() {
+        buy("a", 5_000, 99);
+        hears(refused("a/", RejectReason.InsufficientFunds));
+        send.deposit(alice.account(), Exchange.DOLLARS, 1_000_000);
+
+        resendBuy("a", 5_000, send.nowNanos() + 1);
+
+        hears(refused("a/", RejectReason.InsufficientFunds));
+        exchange.expectBids(SPOT);
+    }
+
+    @Test
+    void soIsOneThatWasShedOrThatTheFrontEndCouldNotRead() {
+        write(FixRequestKind.NewOrder, "shed", "");
+        carry(new ShedEncoder());
+        send.request(alice.session());
+        write(FixRequestKind.NewOrder, "unlisted", "").faultyTag(55);
+        send.request(alice.session());
+
+        resendBuy("shed", 5, 0);
+        hears(refused("shed/", RejectReason.Overloaded));
+        resendBuy("unlisted", 5, 0);
+        hears(refused("unlisted/", RejectReason.InvalidField));
+    }
+
+    @Test
+    void soIsARejectedReplace() {
+        buy("a", 5, 98);
+        replace("b", "a", 5_000, 99);
+        send.deposit(alice.account(), Exchange.DOLLARS, 1_000_000);
+
+        replace("b", "a", 5_000, 99);
+
+        hears("Refused b/a: 0 filled and 5 open of 5, refusal " + RejectReason.InsufficientFunds.value());
+        exchange.expectBids(SPOT, level(5, 98));
+    }
+
+    @Test
+    void anOldCopyOfAFilledOrderIsToldOfItOrElseThatItsFateIsNotKnown() {
+        bob.sells(5).at(99);
+        buy("a", 5, 99);
+        buy("rejected", 5_000, 99);
+        long deadline = send.nowNanos() + 1;
+        send.advance(SECONDS.toNanos(86_400));
+        overflowTheMemory();
+
+        resendBuy("a", 5, deadline);
+        hears("Status a/: 5 filled and 0 open of 5, refusal " + RejectReason.DuplicateTag.value());
+        resendBuy("rejected", 5, deadline);
+        hears(refused("rejected/", RejectReason.TagForgotten));
+    }
+
+    @Test
+    void aCopyThatIsLateButNewerThanAnythingForgottenIsRejectedForThat() {
+        overflowTheMemory();
+        send.advance(SECONDS.toNanos(600));
+
+        resendBuy("a", 5, send.nowNanos() - SECONDS.toNanos(300));
+
+        hears(refused("a/", RejectReason.DeadlinePassed));
     }
 
     @Test
@@ -167,13 +223,13 @@ class FixRequestsTest {
         buy("traded", 1, 100);
         buy("a", 5, 98);
 
-        replaceByStop(100, 0);
+        replaceByStop("b", 100, 0);
 
         hears("Refused b/a: 0 filled and 5 open of 5, refusal " + RejectReason.InvalidField.value());
     }
 
-    private void replaceByStop(long trigger, long sourcesRuledOut) {
-        write(FixRequestKind.Replace, "b", "a");
+    private void replaceByStop(String clOrdId, long trigger, long sourcesRuledOut) {
+        write(FixRequestKind.Replace, clOrdId, "a");
         carry(new ReplaceStopEncoder())
                 .orderRef(FixedTerms.allBut(FixedTerms.bit(TriggerKind.Stop)) | sourcesRuledOut)
                 .price(99)
@@ -192,11 +248,11 @@ class FixRequestsTest {
         buy("traded", 1, 100);
 
         for (long trigger : new long[] {101, 100}) {
-            replaceByStop(trigger, sourcesRuledOut);
+            replaceByStop(trigger > 100 ? "b" : "c", trigger, sourcesRuledOut);
             hears(
                     trigger > 100
                             ? "Refused b/a: 0 filled and 5 open of 5, refusal " + RejectReason.InvalidField.value()
-                            : "Replaced b/a: 0 filled and 6 open of 6, refusal 0");
+                            : "Replaced c/a: 0 filled and 6 open of 6, refusal 0");
         }
     }
 
@@ -315,6 +371,26 @@ class FixRequestsTest {
                 .resets(resets);
         send.service(Sender.NODE);
         logon = exchange.core.lastNumber(Channel.CLEARING, alice.session());
+    }
+
+    /** A heap of 1 MB has 34 places for pages. */
+    private void overflowTheMemory() {
+        send.alive(Sender.NODE, 2, 1);
+        send.tick();
+        for (int count = 0; count < 300; count++) {
+            buy("later" + count, 1, 0);
+        }
+        send.alive(Sender.NODE, 2, 4_096);
+    }
+
+    private void resendBuy(String clOrdId, long quantity, long deadlineNanos) {
+        writeBuy(clOrdId, quantity, 99).deadline(deadlineNanos);
+        new FixRequestEncoder().wrap(send.message(), Envelope.HEADER_BYTES).resent(Flag.Yes);
+        send.request(alice.session());
+    }
+
+    private static String refused(String names, RejectReason reason) {
+        return "Refused " + names + ": 0 filled and 0 open of 0, refusal " + reason.value();
     }
 
     private void buy(String clOrdId, long quantity, long price) {

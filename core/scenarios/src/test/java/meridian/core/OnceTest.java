@@ -6,10 +6,7 @@ import static meridian.core.fixture.Exchange.level;
 import java.io.IOException;
 import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Trader;
-import meridian.protocol.Envelope;
 import meridian.protocol.sbe.MassCancelEncoder;
-import meridian.protocol.sbe.MessageHeaderEncoder;
-import meridian.protocol.sbe.OnceEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
 import meridian.protocol.sbe.ShedEncoder;
@@ -47,7 +44,7 @@ class OnceTest {
     void norCanOneThatWasShed() {
         long order = alice.buys(5).at(99);
         exchange.send.write(new ShedEncoder()::wrapAndApplyHeader);
-        sendOnce(alice, 7, 1);
+        exchange.send.requestOnce(alice.session(), 7, 1);
         alice.isRefused(RejectReason.Overloaded);
 
         replaceOnce(order);
@@ -78,23 +75,11 @@ class OnceTest {
                 .orderRef(orderRef)
                 .price(97)
                 .quantity(5);
-        sendOnce(alice, 7, 1);
+        exchange.send.requestOnce(alice.session(), 7, 1);
     }
 
     private void cancelAllOnce(Trader trader, long nonce, long madeAt) {
         exchange.send.write(new MassCancelEncoder()::wrapAndApplyHeader);
-        sendOnce(trader, nonce, madeAt);
-    }
-
-    /** Its cargo is the message that was written last. */
-    private void sendOnce(Trader trader, long nonce, long madeAt) {
-        byte[] cargo = new byte[exchange.send.length()];
-        exchange.send.message().getBytes(0, cargo);
-        exchange.send.write(new OnceEncoder()::wrapAndApplyHeader).nonce(nonce).madeAt(madeAt);
-        exchange.send.message().putBytes(Envelope.ONCE_CARGO_OFFSET, cargo);
-        new MessageHeaderEncoder()
-                .wrap(exchange.send.message(), 0)
-                .blockLength(OnceEncoder.BLOCK_LENGTH + cargo.length);
-        exchange.send.request(trader.session());
+        exchange.send.requestOnce(trader.session(), nonce, madeAt);
     }
 }

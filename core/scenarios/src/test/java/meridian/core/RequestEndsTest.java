@@ -20,7 +20,6 @@ import meridian.reference.model.Exchange;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each restart of the whole venue adds to the state, and none can be refused. */
 class RequestEndsTest {
@@ -146,18 +145,6 @@ class RequestEndsTest {
         }
 
         assertThat(endsOf(quiet)).containsExactly(new End(timelines - 1, 3), oldest);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "X8: restarts cannot be refused, and memory has an end",
-            withExceptions = AssertionError.class)
-    void aFullVenueForgetsNoEnd() {
-        fillWithOrders();
-
-        restartAfterARequestFromEach(MANY_RESTARTS);
-
-        assertThat(endsOf(sessions[0])).hasSize(MANY_RESTARTS);
     }
 
     private void fillWithOrders() {

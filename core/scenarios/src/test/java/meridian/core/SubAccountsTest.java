@@ -64,12 +64,33 @@ class SubAccountsTest {
         parent.has(Exchange.DOLLARS, 1_005, 0);
     }
 
+    @Test
+    void aMoveWithAReferenceIsMadeOnceWhicheverSessionRepeatsIt() throws IOException {
+        Trader other = exchange.session(parent.account(), PERPETUAL, session -> {});
+        moveToTheParent(parent, 5, 77);
+        exchange.goOnBesideACopy();
+
+        moveToTheParent(other, 5, 77);
+        other.isRefused(RejectReason.DuplicateReference);
+        moveToTheParent(other, 6, 77);
+        other.isRefused(RejectReason.ReferenceConflict);
+        parent.has(Exchange.DOLLARS, 1_005, 0);
+
+        moveToTheParent(other, 5, 78);
+        parent.has(Exchange.DOLLARS, 1_010, 0);
+    }
+
     private void moveToTheParent(Trader sender) {
+        moveToTheParent(sender, 5, 0);
+    }
+
+    private void moveToTheParent(Trader sender, long amount, long reference) {
         send.write(new MoveFundsEncoder()::wrapAndApplyHeader)
                 .fromAccountId(first.account())
                 .toAccountId(parent.account())
                 .assetId((short) Exchange.DOLLARS)
-                .amount(5);
+                .amount(amount)
+                .reference(reference);
         send.request(sender.session());
     }
 

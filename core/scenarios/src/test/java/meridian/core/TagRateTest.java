@@ -19,11 +19,10 @@ import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
-import meridian.protocol.version.KnownVersions;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 
-/** Tags outlive their orders, so a steady rate of tagged orders takes a steady part of the venue's room. */
+/** Before version 6, tags keep their rows after their orders, so a steady rate of tagged orders takes a steady part of the venue's room. */
 class TagRateTest {
     private static final int DEFAULT_HEAP_MEGABYTES = 4_096;
     private static final int LARGER_HEAP_MEGABYTES = 5_120;
@@ -89,7 +88,7 @@ class TagRateTest {
     }
 
     private void open(int heapMegabytes) {
-        open(heapMegabytes, KnownVersions.ALL.newest());
+        open(heapMegabytes, 5);
     }
 
     private void open(int heapMegabytes, int clusterVersion) {

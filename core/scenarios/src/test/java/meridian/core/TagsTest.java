@@ -35,14 +35,13 @@ import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TagsTest {
     private static final long SECOND = 1_000_000_000;
 
     private Exchange exchange = new Exchange(2);
     private Trader alice = exchange.trader(SPOT, 1_000_000);
-    private final Trader alicesOther = exchange.session(alice.account(), SPOT, session -> {});
+    private Trader alicesOther = exchange.session(alice.account(), SPOT, session -> {});
     private Trader bob = exchange.trader(SPOT, 1_000_000);
 
     @Test
@@ -83,7 +82,8 @@ class TagsTest {
     }
 
     @Test
-    void aRejectedOrderTakesNoTag() {
+    void underVersionFiveARejectedOrderTakesNoTag() {
+        foundOnVersionFive();
         alice.buys(5).tagged("a").at(121);
         alice.isRefused(RejectReason.OutsidePriceBand, 120, 121);
         alice.buys(5).tagged("a b").at(99);
@@ -217,7 +217,8 @@ class TagsTest {
     }
 
     @Test
-    void aStalledSessionsTagOutlastsAnyTimeAndItsAccountsOtherOrders() throws IOException {
+    void underVersionFiveAStalledSessionsTagOutlastsAnyTimeAndItsAccountsOtherOrders() throws IOException {
+        foundOnVersionFive();
         bob.sells(10).at(100);
         alice.buys(5).tagged("a").atMarket();
         long orderId = exchange.send.sequence();
@@ -257,14 +258,14 @@ class TagsTest {
     }
 
     @Test
-    void aBusySessionsTagLastsFiveMinutes() {
+    void underVersionFiveABusySessionsTagLastsFiveMinutes() {
+        foundOnVersionFive();
         expectADuplicateAfterOtherOrdersAnd(300);
     }
 
     @Test
-    @ExpectedToFail(value = "RC7: no bounded memory holds every tag for ever", withExceptions = AssertionError.class)
-    void itLastsForEver() {
-        expectADuplicateAfterOtherOrdersAnd(305);
+    void noAgeEndsATagWhileThereIsRoom() {
+        expectADuplicateAfterOtherOrdersAnd(3_600);
     }
 
     private void expectADuplicateAfterOtherOrdersAnd(int seconds) {
@@ -286,7 +287,8 @@ class TagsTest {
 
     /** A heap of 1 MB keeps 102. */
     @Test
-    void whenTheVenueCanKeepNoMoreTheSessionWithMostLosesItsOldest() {
+    void whenVersionFiveCanKeepNoMoreTheSessionWithMostLosesItsOldest() {
+        foundOnVersionFive();
         alice.cancels(alice.buys(5).tagged("a").at(99));
         for (int count = 0; count < 110; count++) {
             alicesOther.cancels(alicesOther.buys(1).tagged("b" + count).at(99));
@@ -297,6 +299,13 @@ class TagsTest {
 
         assertThat(Stream.of("a", "b8", "b9").filter(tag -> tagged(exchange.core, tag) != null))
                 .containsExactly("a", "b9");
+    }
+
+    private void foundOnVersionFive() {
+        exchange = Exchange.foundedOn(5);
+        alice = exchange.trader(SPOT, 1_000_000);
+        alicesOther = exchange.session(alice.account(), SPOT, session -> {});
+        bob = exchange.trader(SPOT, 1_000_000);
     }
 
     private void cancel(Trader sender, Consumer<CancelAccountOrderEncoder> name) {

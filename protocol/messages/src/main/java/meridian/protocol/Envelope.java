@@ -21,6 +21,7 @@ import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
 import meridian.protocol.sbe.SetVersionDecoder;
 import meridian.protocol.sbe.ShedEncoder;
+import meridian.protocol.sbe.ShedTaggedEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -44,6 +45,9 @@ public final class Envelope {
             | (long) ShedEncoder.TEMPLATE_ID << 16
             | (long) ShedEncoder.SCHEMA_ID << 32
             | (long) ShedEncoder.SCHEMA_VERSION << 48;
+
+    private static final int SHED_TAGGED_BYTES = HEADER_BYTES + ShedTaggedEncoder.BLOCK_LENGTH;
+    private static final int TAG_OFFSET = HEADER_BYTES + ExtendedOrderDecoder.tagEncodingOffset();
 
     private Envelope() {}
 
@@ -136,9 +140,26 @@ public final class Envelope {
         return SHED_BYTES;
     }
 
+    /** Whether this is an order with a tag. One that another request carries does not count. */
+    public static boolean isTagged(DirectBuffer request, int offset, int length) {
+        return length >= TAG_OFFSET + ExtendedOrderDecoder.tagLength()
+                && templateId(request, offset) == ExtendedOrderDecoder.TEMPLATE_ID
+                && request.getByte(offset + TAG_OFFSET) != 0;
+    }
+
+    /** As {@link #writeShed}, for an order that {@link #isTagged}, whose tag the rejection then uses up. It needs cluster version 6. */
+    public static int writeShedTagged(
+            MutableDirectBuffer buffer, int offset, long clientOrderId, DirectBuffer order, int orderOffset) {
+        writeShed(buffer, offset, clientOrderId);
+        buffer.putInt(offset, ShedTaggedEncoder.BLOCK_LENGTH | (ShedTaggedEncoder.TEMPLATE_ID << 16), LITTLE_ENDIAN);
+        buffer.putBytes(offset + SHED_BYTES, order, orderOffset + TAG_OFFSET, ShedTaggedEncoder.tagLength());
+        return SHED_TAGGED_BYTES;
+    }
+
     /** The core charges nothing for such a request, so a front end must count one that a client sends as waste. */
     public static boolean isShed(int templateId, int length) {
-        return templateId == ShedEncoder.TEMPLATE_ID && length == SHED_BYTES;
+        return (templateId == ShedEncoder.TEMPLATE_ID && length == SHED_BYTES)
+                || (templateId == ShedTaggedEncoder.TEMPLATE_ID && length == SHED_TAGGED_BYTES);
     }
 
     public static void setDeadline(MutableDirectBuffer request, int offset, long venueNanos) {

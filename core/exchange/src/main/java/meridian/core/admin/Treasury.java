@@ -71,7 +71,8 @@ public final class Treasury {
 
     /** What could be withdrawn can be moved. The money stays in the venue, so neither the cover nor a freeze of the whole venue matters. */
     public RejectReason onMoveFunds(Session sender, MoveFundsDecoder request) {
-        if (state.version.finalised() < 4) {
+        boolean hasReference = request.reference() != 0;
+        if (state.version.finalised() < (hasReference ? 6 : 4)) {
             return RejectReason.FeatureNotActive;
         }
         int from = request.fromAccountId();
@@ -84,13 +85,19 @@ public final class Treasury {
         if (refusal != null || from == to) {
             return refusal != null ? refusal : RejectReason.InvalidField;
         }
-        refusal = checkOwnerCanPay(from, request.assetId(), request.amount());
+        refusal = hasReference ? state.tagMemory.whyUsed(sender.account(), request) : null;
+        if (refusal == null) {
+            refusal = checkOwnerCanPay(from, request.assetId(), request.amount());
+        }
         if (refusal == null && !takeMemoryToReceive(to, request.assetId())) {
             return RejectReason.VenueFull;
         }
         if (refusal == null) {
             updates.credit(owner, request.assetId(), -request.amount(), ChangeCause.SubAccountTransfer, to);
             updates.credit(owner.moveTo(to), request.assetId(), request.amount(), ChangeCause.SubAccountTransfer, from);
+            if (hasReference) {
+                state.tagMemory.addMove(sender, request);
+            }
         }
         return refusal;
     }

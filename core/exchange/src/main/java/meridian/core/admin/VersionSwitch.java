@@ -56,6 +56,9 @@ public final class VersionSwitch {
         if (request.clusterVersion() != version.active()) {
             return RejectReason.VersionOutOfReach;
         }
+        if (version.finalised() < 6 && version.active() >= 6) {
+            state.tags.raiseCommonHorizon();
+        }
         version.finalise();
         version.setRollingBack(false);
         return null;

@@ -4,6 +4,8 @@ import java.math.BigInteger;
 
 /** Products that are divided before they are rounded, and may pass 64 bits on the way. Every divisor is positive. */
 public final class Arithmetic {
+    public static final long NANOS_PER_MILLI = 1_000_000;
+
     public static final long BPS = 10_000;
     public static final long MILLION = 1_000_000;
 

@@ -25,6 +25,9 @@ public final class Footprint extends DenseTable {
     /** Its row, and its places in the index, the queue and the list of free rows. */
     private static final long TAG_BYTES = 160;
 
+    /** Its row, its links, and its entries' places in the index. */
+    static final long TAG_PAGE_BYTES = 384;
+
     /** Its trigger, its count, both records of a pair, and their indexes. */
     private static final long STOP_BYTES = 320;
 
@@ -171,12 +174,24 @@ public final class Footprint extends DenseTable {
         return state.positions.count() + state.balances.inOtherAssets();
     }
 
-    /** Tags outlive their orders, so they get only two fifths of the room. As that fills, whoever has most is refused first. */
-    public boolean fitsTag(int ofAccount) {
+    /** A tag that keeps its row after its order gets only two fifths of the room. As that fills, whoever has most is refused first. */
+    public boolean fitsQueuedTag(int ofAccount) {
         long places = room() / (state.version.finalised() >= 5 ? TAG_BYTES * 5 / 2 : TAG_BYTES * 4);
-        int tags = state.tags.count();
-        return ofAccount < 3 * (places - tags)
-                && (tags < get(ROW, MOST_TAGS) || bytes() + TAG_BYTES <= room() * 14 / 16);
+        return ofAccount < 3 * (places - state.tags.count()) && fitsTagRow();
+    }
+
+    public boolean fitsTagRow() {
+        return state.tags.count() < get(checkUnlessTrusting(ROW), MOST_TAGS) || bytes() + TAG_BYTES <= room() * 14 / 16;
+    }
+
+    /** For those that are full. They are not counted, but use room that nothing else does, and give it back when something wants it. */
+    long placesForTagPages(int openPages) {
+        return Math.max(0, Math.min(room() / 2, room() - bytes()) / TAG_PAGE_BYTES - openPages);
+    }
+
+    /** On a full venue these come out of the fifth of the heap that is not room. */
+    long leastPlacesForTagPages() {
+        return room() / 32 / TAG_PAGE_BYTES;
     }
 
     /** Like nonces, they are not counted, and come out of the fifth of the heap that is not room. They take under 4% of the room's size. */

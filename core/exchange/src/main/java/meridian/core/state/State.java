@@ -51,6 +51,9 @@ public final class State {
     public final ReleasedStops releasedStops = store.add(new ReleasedStops(this));
     public final Orders orders = store.add(new Orders(this));
     public final Tags tags = store.add(new Tags(this));
+    public final TagLimits tagLimits = store.add(new TagLimits(store));
+    public final TagHorizons tagHorizons = store.add(new TagHorizons(this));
+    public final TagMemory tagMemory = new TagMemory(this);
     public final Nonces nonces = store.add(new Nonces(this));
     final NonceHorizons nonceHorizons = store.add(new NonceHorizons(store));
     public final Auctions auctions = store.add(new Auctions(this));

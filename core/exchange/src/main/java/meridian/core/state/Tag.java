@@ -33,6 +33,15 @@ public final class Tag {
         return words[0] == 0;
     }
 
+    /** For a tag that has been packed. */
+    public String text() {
+        StringBuilder text = new StringBuilder();
+        for (long word : words) {
+            unpack(word, text);
+        }
+        return text.toString();
+    }
+
     int hash(int account) {
         long hash = HashSalt.mix(account);
         for (long word : words) {

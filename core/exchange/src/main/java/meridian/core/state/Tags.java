@@ -1,5 +1,6 @@
 package meridian.core.state;
 
+import static meridian.core.state.Arithmetic.NANOS_PER_MILLI;
 import static meridian.core.store.Invariant.invariant;
 
 import java.util.function.IntConsumer;
@@ -9,16 +10,14 @@ import meridian.core.store.Layout;
 import meridian.core.store.PooledTable;
 import meridian.core.store.RowOrder;
 import meridian.core.store.SummedSlabs;
-import meridian.core.view.OwnOrderView;
-import meridian.protocol.sbe.OrderStatus;
 import meridian.protocol.sbe.OrderType;
-import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.TimeInForce;
 
 /**
- * The tags that accounts have: those of open orders, a queue of those whose orders have lately ended, and each session's last few from
- * before that. A tag's key is the number of the record that took it.
- * It keeps what became of its order, which is all that a client who has lost an outcome can ask for.
+ * The tags of open orders. A tag's key is the number of the record that took it. When its order ends, it goes to the {@link TagMemory}.
+ *
+ * <p>Until cluster version 6 is final, it keeps its row instead, with what became of its order: first in a queue, and then among its
+ * session's last few. So do all the tags of an order that was renamed before then.
  */
 public final class Tags extends PooledTable {
     private static final long QUEUED_NANOS = 300_000_000_000L;
@@ -49,6 +48,8 @@ public final class Tags extends PooledTable {
     private static final Column FILLED = LAYOUT.unsigned("filledQuantity", Layout.AMOUNT_BITS);
     private static final Column FILLED_VALUE = LAYOUT.number("filledValue");
 
+    private static final Column RENAMED_UNDER_SIX = LAYOUT.unsigned("renamedUnderSix", Layout.FLAG_BITS);
+
     /** The queue from its front, and then the tags of open orders. */
     private static final RowOrder QUEUE_FIRST =
             (tags, row) -> tags.get(row, PLACE) != 0 ? tags.get(row, PLACE) : (1L << 62) + tags.key(row);
@@ -60,6 +61,8 @@ public final class Tags extends PooledTable {
     private final SummedSlabs countByAccount;
     private final LatestTags latest;
     private final KeptTags kept;
+    private final Tag packed = new Tag();
+    private final TagOutcome ended = new TagOutcome();
     private int oldest = NONE;
     private int newest = NONE;
     private int count;
@@ -84,34 +87,32 @@ public final class Tags extends PooledTable {
         return countByAccount.getInt(account);
     }
 
-    /** The checked row, or {@code NONE} if the account does not have that tag. */
-    public int find(int account, Tag tag) {
+    /** Returns whether the account has the tag. */
+    public boolean lookUp(int account, Tag tag, TagOutcome into) {
         int row = byText.first(tag.hash(account));
         while (row != NONE && !matches(check(row), account, tag)) {
             row = byText.next(row);
         }
-        return row;
+        if (row == NONE) {
+            return state.version.finalised() >= 6 && state.tagMemory.lookUp(account, tag, into);
+        }
+        read(latest(row), into);
+        return true;
     }
 
-    public long orderId(int row) {
-        return get(row, ORDER_ID);
-    }
-
-    public int session(int row) {
-        return getInt(row, SESSION);
-    }
-
-    public long orderRef(int row) {
-        return get(row, ORDER_REF);
-    }
-
-    public boolean isOpen(int row) {
-        return !is(row, PLACE);
+    /** Whether there is a place for the new tag of an open order. */
+    public boolean mayRename(Order order) {
+        return !staysWhenEnded(check(order.tag())) || state.footprint.fitsQueuedTag(countOf(order.account()));
     }
 
     /** At most once in a record, for an order without a tag. One that is on the book must then be saved. */
     public void give(Order order, OrderType type, Tag tag) {
+        give(order, type, tag, false);
+    }
+
+    private void give(Order order, OrderType type, Tag tag, boolean renamedUnderSix) {
         int row = insert(state.venue.sequence());
+        set(row, RENAMED_UNDER_SIX, renamedUnderSix);
         set(row, ACCOUNT, order.account());
         set(row, SESSION, order.session());
         set(row, INSTRUMENT, order.instrument());
@@ -133,32 +134,48 @@ public final class Tags extends PooledTable {
         set(checkUnlessTrusting(order.tag()), CANCELLED, order.open());
     }
 
-    /** Takes an order's tag off it, and puts that in the queue. */
+    /** Takes its tag off an order that has ended. */
     public void end(Order order) {
-        int row = checkUnlessTrusting(order.tag());
-        invariant(orderId(row) == order.id(), "an order leads to its own tag");
-        long queuedNanos = state.version.finalised() >= 5 ? QUEUED_NANOS : QUEUED_NANOS_IN_VERSION_4;
-        set(row, DUE, state.storage.runningNanos(state.venue.nowNanos()) + queuedNanos);
-        set(row, PLACE, (newest == NONE ? lastKeptPlace : get(checkUnlessTrusting(newest), PLACE)) + 1);
-        set(row, PRICE, order.price());
-        set(row, FILLED, order.filled());
-        set(row, FILLED_VALUE, order.filledValue());
-        enqueue(row);
-        order.setTag(NONE);
+        int row = takeOff(order);
+        if (staysWhenEnded(row)) {
+            enqueueEnded(row, order);
+            return;
+        }
+        read(row, ended);
+        ended.price = order.price();
+        ended.filled = order.filled();
+        ended.filledValue = order.filledValue();
+        state.tagMemory.addEnded(order.account(), packedText(row), ended, is(row, RENAMED_UNDER_SIX));
+        free(row);
     }
 
-    /** For an order that is being replaced, and will then be saved unless it waits. The old tag ends, and still leads to the {@link #latest}. */
+    /** For an order that is being replaced, and will then be saved unless it waits. The old tag ends, and still leads to the order. */
     public void rename(Order order, Tag tag) {
-        OrderType type = OrderType.get((short) get(checkUnlessTrusting(order.tag()), TYPE));
-        end(order);
-        give(order, type, tag);
+        int row = takeOff(order);
+        OrderType type = OrderType.get((short) get(row, TYPE));
+        boolean stays = staysWhenEnded(row);
+        if (stays) {
+            enqueueEnded(row, order);
+        } else {
+            state.tagMemory.addRenamed(order, packedText(row));
+            free(row);
+        }
+        give(order, type, tag, !stays);
         if (order.isWaiting()) {
             order.save();
         }
         state.footprint.countTags();
     }
 
+    /** From when version 6 is final, this allows for the tags that have been forgotten from their rows. */
+    public void raiseCommonHorizon() {
+        state.tagLimits.raiseCommonHorizon((state.venue.nowNanos() - QUEUED_NANOS_IN_VERSION_4) / NANOS_PER_MILLI);
+    }
+
     public void onTick() {
+        if (state.version.finalised() >= 6) {
+            state.tagMemory.onTick();
+        }
         long nowNanos = state.storage.runningNanos(state.venue.nowNanos());
         for (int left = FORGOTTEN_PER_TICK; left > 0 && oldest != NONE && get(check(oldest), DUE) < nowNanos; left--) {
             if (state.version.finalised() >= 5) {
@@ -170,21 +187,23 @@ public final class Tags extends PooledTable {
         }
     }
 
-    /** The last tag that this one's order has had. */
-    public int latest(int row) {
-        return check(latest.getOrDefault(orderId(row), row));
-    }
-
-    /** Gives a cursor that has no row the order of a tag that is no longer open, as it was just before any cancel. */
-    public void recall(int row, Order order) {
-        order.create(orderId(row), getInt(row, ACCOUNT), getInt(row, INSTRUMENT), getInt(row, SELLS), get(row, PRICE));
-        order.setOrigin(
-                session(row),
-                orderRef(row),
-                TimeInForce.get((short) get(row, TIME_IN_FORCE)),
-                SelfTradeRule.CancelResting);
-        order.addFill(get(row, FILLED), get(row, FILLED_VALUE));
-        order.setOpen(get(row, CANCELLED));
+    /** For a checked row. */
+    void read(int row, TagOutcome into) {
+        into.rejection = null;
+        into.textRow = row;
+        into.orderId = orderId(row);
+        into.session = session(row);
+        into.orderRef = orderRef(row);
+        into.isOpen = isOpen(row);
+        into.instrument = getInt(row, INSTRUMENT);
+        into.sells = getInt(row, SELLS);
+        into.type = OrderType.get((short) get(row, TYPE));
+        into.timeInForce = TimeInForce.get((short) get(row, TIME_IN_FORCE));
+        into.reduceOnly = is(row, REDUCE_ONLY);
+        into.price = get(row, PRICE);
+        into.cancelled = get(row, CANCELLED);
+        into.filled = get(row, FILLED);
+        into.filledValue = get(row, FILLED_VALUE);
     }
 
     /** Fills in the tag's bytes, which are all 0 for {@code NONE}. */
@@ -204,28 +223,6 @@ public final class Tags extends PooledTable {
         return text.toString();
     }
 
-    /** The order of a tag that is no longer open, as it was when it ended. */
-    public OwnOrderView endedOrder(int row) {
-        return new OwnOrderView(
-                orderId(row),
-                session(row),
-                orderRef(row),
-                getInt(row, INSTRUMENT),
-                Sides.of(getInt(row, SELLS)),
-                is(row, CANCELLED) ? OrderStatus.Cancelled : OrderStatus.Filled,
-                OrderType.get((short) get(row, TYPE)),
-                TimeInForce.get((short) get(row, TIME_IN_FORCE)),
-                is(row, REDUCE_ONLY),
-                get(row, PRICE),
-                get(row, FILLED) + get(row, CANCELLED),
-                0,
-                get(row, FILLED),
-                get(row, FILLED_VALUE),
-                0,
-                OwnOrderView.Conditions.NONE,
-                text(row));
-    }
-
     @Override
     protected int insert(long key) {
         return take(key);
@@ -234,14 +231,10 @@ public final class Tags extends PooledTable {
     /** The orders have been restored by now, and a snapshot has the queue in order. */
     @Override
     public void finishRestoring() {
-        Tag tag = new Tag();
         Account account = new Account(state.accounts);
         Order order = new Order(state.orders);
         for (int row = 1; row <= highestRow(); row++) {
-            for (int word = 0; word < Tag.WORDS; word++) {
-                tag.words[word] = get(row, TEXT[word]);
-            }
-            index(row, tag);
+            index(row, packedText(row));
             if (isOpen(row)) {
                 boolean found = account.find(getInt(row, ACCOUNT))
                         && state.openOrders.find(account, session(row), orderRef(row), order);
@@ -266,6 +259,60 @@ public final class Tags extends PooledTable {
         forEachInRowOrder(visitor);
     }
 
+    private long orderId(int row) {
+        return get(row, ORDER_ID);
+    }
+
+    private int session(int row) {
+        return getInt(row, SESSION);
+    }
+
+    private long orderRef(int row) {
+        return get(row, ORDER_REF);
+    }
+
+    private boolean isOpen(int row) {
+        return !is(row, PLACE);
+    }
+
+    /** The last tag that this one's order has had. */
+    private int latest(int row) {
+        return check(latest.getOrDefault(orderId(row), row));
+    }
+
+    private boolean followsAnotherRow(int row) {
+        return key(row) != orderId(row) && !is(row, RENAMED_UNDER_SIX);
+    }
+
+    private boolean staysWhenEnded(int row) {
+        return state.version.finalised() < 6 || followsAnotherRow(row);
+    }
+
+    private int takeOff(Order order) {
+        int row = checkUnlessTrusting(order.tag());
+        invariant(orderId(row) == order.id(), "an order leads to its own tag");
+        order.setTag(NONE);
+        return row;
+    }
+
+    /** It is valid until the next call. */
+    private Tag packedText(int row) {
+        for (int word = 0; word < Tag.WORDS; word++) {
+            packed.words[word] = get(row, TEXT[word]);
+        }
+        return packed;
+    }
+
+    private void enqueueEnded(int row, Order order) {
+        long queuedNanos = state.version.finalised() >= 5 ? QUEUED_NANOS : QUEUED_NANOS_IN_VERSION_4;
+        set(row, DUE, state.storage.runningNanos(state.venue.nowNanos()) + queuedNanos);
+        set(row, PLACE, (newest == NONE ? lastKeptPlace : get(checkUnlessTrusting(newest), PLACE)) + 1);
+        set(row, PRICE, order.price());
+        set(row, FILLED, order.filled());
+        set(row, FILLED_VALUE, order.filledValue());
+        enqueue(row);
+    }
+
     private boolean matches(int row, int account, Tag tag) {
         long difference = get(row, ACCOUNT) ^ account;
         for (int word = 0; word < Tag.WORDS; word++) {
@@ -275,7 +322,7 @@ public final class Tags extends PooledTable {
     }
 
     private void index(int row, Tag tag) {
-        if (key(row) != orderId(row) && key(latest(row)) <= key(row)) {
+        if (followsAnotherRow(row) && key(latest(row)) <= key(row)) {
             latest.put(orderId(row), row);
         }
         byText.add(row, tag.hash(getInt(row, ACCOUNT)));
@@ -320,9 +367,22 @@ public final class Tags extends PooledTable {
     }
 
     private void forget(int row) {
-        if (key(row) != orderId(row)) {
+        if (followsAnotherRow(row)) {
             latest.onForgotten(orderId(row), row);
         }
+        if (state.version.finalised() >= 6) {
+            raiseCommonHorizon();
+        }
+        remove(row);
+    }
+
+    /** For the row of an order that was open until now. */
+    private void free(int row) {
+        addToCounts(getInt(row, ACCOUNT), -1);
+        remove(row);
+    }
+
+    private void remove(int row) {
         byText.remove(row);
         for (Column column : logical) {
             set(row, column, 0);

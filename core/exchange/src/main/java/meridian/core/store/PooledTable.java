@@ -1,7 +1,5 @@
 package meridian.core.store;
 
-import java.util.function.IntConsumer;
-
 /** Records that come and go. The row freed last is reused first, while it is still in the cache. */
 public abstract class PooledTable extends Table {
     private final SummedSlabs freeRows;
@@ -18,21 +16,6 @@ public abstract class PooledTable extends Table {
             int row = others < free ? freeRows.getInt(free - 1 - others) : highestRow() + 1 + others - free;
             for (int word = 0; word < words; word += Words.PER_LINE) {
                 wantWord(row * width + word);
-            }
-        }
-    }
-
-    /** For a table with a {@link #rowOrder} of ranks alone. */
-    protected final void forEachInRowOrder(IntConsumer visitor) {
-        try (RankedRows rows = new RankedRows(highestRow())) {
-            for (int row = 1; row <= highestRow(); row++) {
-                if (key(check(row)) != 0) {
-                    rows.add(rowOrder().rank(this, row), row);
-                }
-            }
-            rows.sort();
-            for (int index = 0; index < rows.size(); index++) {
-                visitor.accept(rows.row(index));
             }
         }
     }

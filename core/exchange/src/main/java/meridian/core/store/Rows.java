@@ -97,6 +97,17 @@ abstract class Rows extends Slabs {
         return row;
     }
 
+    /** The row must be blank. A slab that this leaves unused is released. */
+    final void dropHighestRow() {
+        int row = highestRow--;
+        if (row % (WORDS / width) == 0) {
+            for (int blank = row; blank - row < WORDS / width; blank++) {
+                Words.store(slab(blank, width), start(blank, width), Words.SEAL, 0);
+            }
+            release(slabIndex(row, width));
+        }
+    }
+
     /** With a constant width the check has no loop. */
     final boolean isSealed(long[] slab, int row, int words) {
         long start = start(row, width);

@@ -4,6 +4,7 @@ import static meridian.core.store.Invariant.invariant;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.IntConsumer;
 import meridian.core.DamagedStateException;
 
 /**
@@ -34,6 +35,21 @@ public abstract class Table extends Rows implements Records {
     /** Null for a table that is quick enough to visit while the core stands still. */
     protected RowOrder rowOrder() {
         return null;
+    }
+
+    /** For a table with a {@link #rowOrder} of ranks alone. */
+    protected final void forEachInRowOrder(IntConsumer visitor) {
+        try (RankedRows rows = new RankedRows(highestRow())) {
+            for (int row = 1; row <= highestRow(); row++) {
+                if (key(check(row)) != 0) {
+                    rows.add(rowOrder().rank(this, row), row);
+                }
+            }
+            rows.sort();
+            for (int index = 0; index < rows.size(); index++) {
+                visitor.accept(rows.row(index));
+            }
+        }
     }
 
     /** Adds a record read from a snapshot, with its values in the order of {@link #columns()}. */
@@ -193,11 +209,15 @@ public abstract class Table extends Rows implements Records {
     /** The record's share of the state hash, from scratch. */
     @Override
     public final long hash(int row) {
+        return weight(row) * keyFactor(key(row));
+    }
+
+    final long weight(int row) {
         long sum = 0;
         for (Column column : columns) {
             sum += get(row, column) * column.weight();
         }
-        return sum * keyFactor(key(row));
+        return sum;
     }
 
     /** A record whose logical fields are all 0 means the same as no record. */

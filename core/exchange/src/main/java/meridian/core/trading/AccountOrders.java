@@ -2,9 +2,9 @@ package meridian.core.trading;
 
 import meridian.core.state.State;
 import meridian.core.state.Tag;
+import meridian.core.state.TagOutcome;
 import meridian.core.state.Tags;
 import meridian.core.state.Ticket;
-import meridian.core.store.Table;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelAccountOrderDecoder;
 import meridian.protocol.sbe.RejectReason;
@@ -18,6 +18,7 @@ public final class AccountOrders {
     private final Responses responses;
     private final Ticket named;
     private final Tag tag = new Tag();
+    private final TagOutcome tagged = new TagOutcome();
 
     AccountOrders(State state, OrderEntry entry, Cancels cancels, Responses responses) {
         this.tags = state.tags;
@@ -64,9 +65,9 @@ public final class AccountOrders {
     }
 
     private boolean pickUpTagged() {
-        int found = tags.find(named.account.id(), tag);
-        int row = found == Table.NONE ? found : tags.latest(found);
-        return row != Table.NONE && tags.isOpen(row) && pickUpOf(tags.session(row), tags.orderRef(row));
+        return tags.lookUp(named.account.id(), tag, tagged)
+                && tagged.isOpen()
+                && pickUpOf(tagged.session(), tagged.orderRef());
     }
 
     /** It looks in the account's own index, so another account's session has no order there. */

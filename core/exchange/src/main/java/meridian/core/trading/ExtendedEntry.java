@@ -9,7 +9,9 @@ import meridian.core.wire.OrderRequest;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
 
 /** Takes an {@code ExtendedOrder}, so that a {@code NewOrder} pays nothing for the terms that it lacks. */
 public final class ExtendedEntry {
@@ -77,6 +79,17 @@ public final class ExtendedEntry {
             buysByAmount.chargeWalk(ticket);
         }
         return null;
+    }
+
+    /** For an order of the kind Either, which stays so if it is to be rejected. It waits for the price to move to its trigger. */
+    public TriggerKind chooseKind(ExtendedOrderDecoder request) {
+        Instrument book = instruments.find(request.instrumentId());
+        if (version.finalised() < 6 || book == null) {
+            return TriggerKind.Either;
+        }
+        boolean byLastTrade = request.triggerSource() == TriggerSource.LastTrade && book.lastTrade() != 0;
+        boolean rises = request.triggerPrice() > (byLastTrade ? book.lastTrade() : book.referencePrice());
+        return rises == (request.side() == Side.Buy) ? TriggerKind.Stop : TriggerKind.TakeProfit;
     }
 
     private void accept(Ticket ticket, ExtendedOrderDecoder request) {

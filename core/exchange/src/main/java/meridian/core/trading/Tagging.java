@@ -4,13 +4,14 @@ import meridian.core.state.Footprint;
 import meridian.core.state.Order;
 import meridian.core.state.State;
 import meridian.core.state.Tag;
+import meridian.core.state.TagOutcome;
 import meridian.core.state.Tags;
 import meridian.core.state.Version;
-import meridian.core.store.Table;
 import meridian.core.wire.Breach;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.TriggerKind;
 
 /** Checks a new order's tag, and gives it to the order once that has passed all its other checks. */
 final class Tagging {
@@ -19,6 +20,10 @@ final class Tagging {
     private final Footprint footprint;
     private final Breach breach;
     private final Tag tag = new Tag();
+    private final TagOutcome taken = new TagOutcome();
+
+    /** Whether the tag may still have its row afterwards. */
+    private boolean outlastsTheRecord;
 
     Tagging(State state, Breach breach) {
         this.version = state.version;
@@ -39,18 +44,25 @@ final class Tagging {
         if (!valid) {
             return RejectReason.InvalidField;
         }
-        int taken = tags.find(account, tag);
-        if (taken != Table.NONE) {
-            return breach.of(RejectReason.DuplicateTag, tags.orderId(taken), tags.session(taken), tags.orderRef(taken));
+        if (tags.lookUp(account, tag, taken)) {
+            return breach.naming(RejectReason.DuplicateTag, taken);
         }
-        return footprint.fitsTag(tags.countOf(account)) ? null : RejectReason.VenueFull;
+        boolean isQueued = version.finalised() < 6;
+        outlastsTheRecord =
+                isQueued || request.triggerKind() != TriggerKind.None || Matching.mayRest(request.timeInForce());
+        boolean fits = isQueued
+                ? footprint.fitsQueuedTag(tags.countOf(account))
+                : !outlastsTheRecord || footprint.fitsTagRow();
+        return fits ? null : RejectReason.VenueFull;
     }
 
     /** The tag is the one that was checked last. */
     void attach(Order order, OrderType type) {
         if (!tag.isEmpty()) {
             tags.give(order, type, tag);
-            footprint.countTags();
+            if (outlastsTheRecord) {
+                footprint.countTags();
+            }
         }
     }
 }

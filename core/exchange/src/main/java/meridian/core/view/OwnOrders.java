@@ -9,6 +9,7 @@ import meridian.core.state.Order;
 import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.Tag;
+import meridian.core.state.TagOutcome;
 import meridian.core.state.Tags;
 import meridian.core.store.Table;
 import meridian.protocol.sbe.OrderStatus;
@@ -26,6 +27,7 @@ public final class OwnOrders {
     private final Session session;
     private final Order order;
     private final Tag tag = new Tag();
+    private final TagOutcome outcome = new TagOutcome();
 
     OwnOrders(State state) {
         this.state = state;
@@ -54,12 +56,12 @@ public final class OwnOrders {
     public OwnOrderView tagged(int accountId, byte[] field) {
         System.arraycopy(field, 0, tag.bytes, 0, tag.bytes.length);
         Tags tags = state.tags;
-        int found = tag.pack() ? tags.find(accountId, tag) : Table.NONE;
-        if (found == Table.NONE) {
+        if (!tag.pack() || !tags.lookUp(accountId, tag, outcome) || outcome.rejection() != null) {
             return null;
         }
-        int row = tags.latest(found);
-        return tags.isOpen(row) ? find(accountId, tags.session(row), tags.orderRef(row)) : tags.endedOrder(row);
+        return outcome.isOpen()
+                ? find(accountId, outcome.session(), outcome.orderRef())
+                : outcome.endedOrder(outcome.textRow() == Table.NONE ? tag.text() : tags.text(outcome.textRow()));
     }
 
     /**

@@ -1,5 +1,6 @@
 package meridian.core.wire;
 
+import meridian.core.state.TagOutcome;
 import meridian.core.state.Version;
 import meridian.protocol.sbe.RejectReason;
 
@@ -8,6 +9,7 @@ public final class Breach {
     long detail;
     long allowed;
     long actual;
+    boolean isFinalForTag;
 
     private final Version version;
     private int reason;
@@ -35,9 +37,27 @@ public final class Breach {
         return value > highest ? of(why, version.active() < 4 ? 0 : 1, highest, value) : of(why, step, value);
     }
 
+    /** For a rejection that names the order that has taken a tag. */
+    public RejectReason naming(RejectReason why, TagOutcome order) {
+        return of(why, order.orderId(), order.session(), order.orderRef());
+    }
+
+    /** Notes the present request's rejection as the outcome of its tag. */
+    public void copyTo(RejectReason why, int faultyTag, TagOutcome outcome) {
+        forReason(why);
+        outcome.setRejection(why, detail == 1 ? 1 : 0, allowed, actual, faultyTag);
+    }
+
+    /** Returns the reason of the rejection that a tag has. */
+    public RejectReason finalOf(TagOutcome outcome) {
+        isFinalForTag = true;
+        return of(outcome.rejection(), outcome.detail(), outcome.allowed(), outcome.actual());
+    }
+
     /** For the start of each request. */
     public void forget() {
         reason = 0;
+        isFinalForTag = false;
     }
 
     /** Figures that were noted for another reason give way to zeros. */

@@ -16,6 +16,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** What a Trader session that speaks FIX is told besides its responses. Each report has all that its FIX message needs. */
 public final class FixReports {
+    private static final int NO_REPEAT = -1;
+
     private final byte[] fields = new byte[FixRequestDecoder.BLOCK_LENGTH];
 
     /** A copy of the {@code FixRequest} that is being answered, since its cargo takes its place as the input. */
@@ -29,6 +31,9 @@ public final class FixReports {
     private boolean isAnswering;
     private FixExecType type;
 
+    /** That of the first copy, if the request is given its rejection again, and otherwise {@link #NO_REPEAT}. */
+    private int firstFaultyTag;
+
     FixReports(Outlets outlets, ClearingReports stream) {
         this.state = outlets.state();
         this.stream = stream;
@@ -39,6 +44,12 @@ public final class FixReports {
     public void beginAnswering(Input input) {
         input.copyBlockTo(fields);
         isAnswering = true;
+        firstFaultyTag = NO_REPEAT;
+    }
+
+    /** The request is given the rejection of an earlier one, which had this faulty tag or 0. */
+    public void repeatRejection(int faultyTag) {
+        firstFaultyTag = faultyTag;
     }
 
     public void endAnswering() {
@@ -57,6 +68,9 @@ public final class FixReports {
             describe(order, hasEnded);
         }
         repeatRequest();
+        if (firstFaultyTag != NO_REPEAT) {
+            outlet.encoder.faultyTag(firstFaultyTag).count(1);
+        }
         send(session);
     }
 

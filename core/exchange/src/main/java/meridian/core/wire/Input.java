@@ -60,6 +60,10 @@ public final class Input {
         Bytes.putInt64(bytes, BLOCK + blockOffset, value);
     }
 
+    public void overwriteByte(int blockOffset, short value) {
+        bytes[BLOCK + blockOffset] = (byte) value;
+    }
+
     public void copyBlockTo(byte[] fields) {
         System.arraycopy(bytes, BLOCK, fields, 0, fields.length);
     }
@@ -102,6 +106,11 @@ public final class Input {
     /** Is 0 for a request that has none. */
     public long observedAt() {
         return Envelope.observedAt(buffer, HEADER, length());
+    }
+
+    /** That of the request or its cargo, without its sign. It is 0 if there is none. */
+    public long deadline() {
+        return Envelope.deadline(buffer, HEADER, length());
     }
 
     public boolean holds(int length) {

@@ -105,7 +105,7 @@ public final class Responses {
 
     public void rejected(Session session, long clientOrderId, RejectReason reason) {
         Breach named = breach.forReason(reason);
-        long head = head(Transcript.REJECTED, reason.value(), session.id(), 0);
+        long head = head(Transcript.REJECTED, reason.value(), session.id(), named.isFinalForTag ? 1 : 0);
         transcript.add(RejectedEncoder.BLOCK_LENGTH, head, session.nextResponseNumber(), clientOrderId, named.detail);
         transcript.and(named.allowed, named.actual);
     }

@@ -8,6 +8,7 @@ import meridian.delivery.LoginVerdict;
 import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.ProvenLoginEncoder;
@@ -163,7 +164,14 @@ final class Intake {
     void shed(int sessionId, int epoch, DirectBuffer order, int offset, int length) {
         int cargo = Envelope.cargoOffset(order, offset, length);
         scratch.putBytes(0, order, offset, cargo);
-        int shedLength = cargo + Envelope.writeShed(scratch, cargo, Envelope.requestId(order, offset));
+        long id = Envelope.requestId(order, offset);
+        boolean keepsTag = node.finalVersion() >= 6
+                && Envelope.templateId(order, offset) != FixRequestDecoder.TEMPLATE_ID // That has the tag itself.
+                && Envelope.isTagged(order, offset + cargo, length - cargo);
+        int shedLength = cargo
+                + (keepsTag
+                        ? Envelope.writeShedTagged(scratch, cargo, id, order, offset + cargo)
+                        : Envelope.writeShed(scratch, cargo, id));
         header.wrap(scratch, 0).blockLength(shedLength - Envelope.HEADER_BYTES);
         request(sessionId, epoch, scratch, 0, shedLength);
         shed++;

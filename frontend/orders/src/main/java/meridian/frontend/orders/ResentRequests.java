@@ -12,28 +12,18 @@ import org.agrona.DirectBuffer;
  * other, a request is new only if it is dated between the login and now.
  */
 final class ResentRequests {
-    /** From the moment at which the client has been sent its {@code LoggedIn}. */
-    private static final long RESENDING_NANOS = MILLISECONDS.toNanos(1_000);
     /** How far a client's estimate of venue time may be ahead of this desk's. */
     private static final long TOLERANCE_NANOS = MILLISECONDS.toNanos(100);
 
     private final long loginVenueNanos;
     private final long loginNanos;
-    private long sinceNanos;
     private long lastMisdatedId;
     private boolean over;
 
     /** @param loginNanos when the login came in. Its stamp is later, so no backlog can put venue time beyond what follows from the two */
-    ResentRequests(long loginVenueNanos, long loginNanos, long nowNanos) {
+    ResentRequests(long loginVenueNanos, long loginNanos) {
         this.loginVenueNanos = loginVenueNanos;
         this.loginNanos = loginNanos;
-        sinceNanos = nowNanos;
-    }
-
-    /** @param heldUp whether the client is still being sent what it missed, or is not being read */
-    void visit(long nowNanos, boolean heldUp) {
-        sinceNanos = heldUp ? nowNanos : sinceNanos;
-        over |= nowNanos - sinceNanos > RESENDING_NANOS;
     }
 
     /** @param firstUnansweredId the lowest client order ID that has no outcome yet */

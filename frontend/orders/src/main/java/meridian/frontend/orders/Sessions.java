@@ -109,7 +109,9 @@ final class Sessions implements MessageHandler {
             session.end();
         } else {
             if (connection.resumesAnEarlierTimeline()) {
-                session.expectResends(loggedIn.time(), attempt.receivedNanos());
+                session.expectResendsOfAnEarlierTimeline(loggedIn.time(), attempt.receivedNanos());
+            } else if (attempt.firstResponse() > 1) {
+                session.expectResends();
             }
             cursor.onLive(number, message, offset, length);
             started.add(new Started(attempt, login.standing(), session, number, login.missed()));

@@ -40,6 +40,22 @@ class SheddingTest {
         assertThat(alice.outcomes()).hasSize(1);
     }
 
+    @Test
+    void aTaggedOrderThatIsShedUsesUpItsTag() {
+        venue = SteppedVenue.onTheNewestVersion();
+        BareClient alice = waitingBehindAFlood();
+        alice.request(Messages.of(
+                new ExtendedOrderEncoder(), order -> order.clientOrderId(1).tag("a")));
+        endOutageAfter(1_010);
+
+        alice.request(Messages.of(
+                new ExtendedOrderEncoder(), order -> order.clientOrderId(2).tag("a")));
+        venue.runMillis(1_000);
+
+        assertThat(reasons(alice)).containsExactly(RejectReason.Overloaded, RejectReason.Overloaded);
+        assertThat(((Response.Rejected) alice.last()).finalForTag()).isTrue();
+    }
+
     /** The core gives that reason only once it has counted the FIX message, and so reports it to the engine. */
     @Test
     void aFixOrderIsShedWithinItsFixRequest() {

@@ -41,6 +41,11 @@ abstract class SteppedNode implements Node {
     }
 
     @Override
+    public int finalVersion() {
+        return venue.finalVersion;
+    }
+
+    @Override
     public ClusterConfig cluster() {
         return venue.cluster;
     }

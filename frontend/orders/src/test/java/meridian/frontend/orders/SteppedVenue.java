@@ -40,6 +40,7 @@ import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedEncoder;
+import meridian.protocol.version.ClusterVersions;
 import meridian.protocol.version.KnownVersions;
 import meridian.simulator.Fabric;
 import meridian.simulator.Host;
@@ -67,6 +68,7 @@ final class SteppedVenue implements Clock {
     final PlainSequence sequence = new PlainSequence(this);
     final ClusterConfig cluster;
     final boolean tls;
+    final int finalVersion;
     boolean quorum = true;
     /** If it is not null, clients that are made from now on share a link. It says when a frame that sets out for one of them arrives. */
     LongSupplier clientsLink;
@@ -129,6 +131,7 @@ final class SteppedVenue implements Clock {
             List<String> hosts,
             String... zones) {
         this.tls = tls;
+        finalVersion = Math.max(ClusterVersions.FIRST, clusterVersion);
         ClusterConfig local = new ClusterLayout(Path.of("unused"))
                 .nodes(NodeRole.GATEWAY, 3)
                 .nodes(NodeRole.ORDERS, Math.max(3, hosts.size()))

@@ -217,6 +217,22 @@ class TimelineTest {
     }
 
     @Test
+    void anOrderWithoutADeadlineIsNotGivenANewOneWhenItIsResent() {
+        BareClient first = resume("", 0);
+        venue.runMillis(5_000);
+        BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);
+
+        second.request(Messages.order(1));
+        venue.runMillis(10);
+        assertThat(((Response.Rejected) second.last()).reason()).isEqualTo(RejectReason.DeadlinePassed);
+
+        venue.runMillis(1_100);
+        second.request(Messages.order(2));
+        venue.runMillis(10);
+        assertThat(second.last()).isInstanceOf(Response.OrderAccepted.class);
+    }
+
+    @Test
     void soIsOneWithAnUnusualDeadline() {
         assertThat(outcomeOfALongDeadline(0)).isInstanceOf(Response.OrderAccepted.class);
     }

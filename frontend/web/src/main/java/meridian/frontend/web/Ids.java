@@ -52,7 +52,12 @@ record Ids(VenueTimelines timelines, Map<OrderState.Id, Long> acceptances) {
 
     /** Empty for an order that the venue has made. */
     String order(int sessionId, long orderRef) {
-        long accepted = acceptances.getOrDefault(new OrderState.Id(sessionId, orderRef), 0L);
+        return orderAcceptedBy(
+                acceptances.getOrDefault(new OrderState.Id(sessionId, orderRef), 0L), sessionId, orderRef);
+    }
+
+    /** @param accepted the number of that record, or 0 if it is not known */
+    String orderAcceptedBy(long accepted, int sessionId, long orderRef) {
         long timeline = accepted != 0 && timelines.mayHaveForgotten(sessionId, orderRef)
                 ? timelines.ofRecord(accepted)
                 : timelines.ofOrder(sessionId, orderRef);

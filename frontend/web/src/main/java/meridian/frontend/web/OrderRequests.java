@@ -132,6 +132,15 @@ final class OrderRequests {
         });
     }
 
+    static void leaveDirectionToVenue(UnsafeBuffer stop) {
+        new ExtendedOrderEncoder().wrap(stop, Envelope.HEADER_BYTES).triggerKind(TriggerKind.Either);
+    }
+
+    /** An order that the venue is sure to reject. */
+    static UnsafeBuffer onNoBook(String tag) {
+        return encode(new ExtendedOrderEncoder(), request -> request.tag(tag));
+    }
+
     static UnsafeBuffer amend(Query change, Market market, OrderName order) {
         allowHintsOfAStop(change);
         if (change.has("triggerPrice")) {
@@ -181,9 +190,13 @@ final class OrderRequests {
 
     /** The venue carries out at most one request under a signature, whichever server sends it. An empty one only uses the signature up. */
     static UnsafeBuffer once(Keyring.Signed signed, byte[] request) {
+        return once(signed.nonce(), signed.timestampMillis(), request);
+    }
+
+    static UnsafeBuffer once(long nonce, long madeMillis, byte[] request) {
         UnsafeBuffer once = new UnsafeBuffer(new byte[Envelope.ONCE_CARGO_OFFSET + request.length]);
         MessageHeaderEncoder header = new MessageHeaderEncoder();
-        Envelope.begin(new OnceEncoder(), header, once, 0).nonce(signed.nonce()).madeAt(signed.timestampMillis());
+        Envelope.begin(new OnceEncoder(), header, once, 0).nonce(nonce).madeAt(madeMillis);
         header.blockLength(once.capacity() - Envelope.HEADER_BYTES);
         once.putBytes(Envelope.ONCE_CARGO_OFFSET, request);
         return once;

@@ -1,6 +1,8 @@
 package meridian.frontend.web;
 
 import io.vertx.core.json.JsonObject;
+import java.util.EnumSet;
+import java.util.Set;
 import meridian.client.RejectionText;
 import meridian.client.Response;
 import meridian.protocol.sbe.RejectReason;
@@ -9,6 +11,15 @@ import meridian.protocol.sbe.RejectReason;
 final class Rejections {
     private static final int DUPLICATE = 110_072;
     private static final int OTHER = 170_210;
+
+    private static final int TOO_MANY_ORDERS = 170_005;
+    private static final Set<RejectReason> PASSING = EnumSet.of(
+            RejectReason.DeadlinePassed,
+            RejectReason.VenueRestarted,
+            RejectReason.Overloaded,
+            RejectReason.LoginEnded,
+            RejectReason.CancelUnfinished,
+            RejectReason.RejectedByOperator);
 
     private Rejections() {}
 
@@ -29,12 +40,31 @@ final class Rejections {
                         + ", where no mass cancel is taken at the moment; all others have been cancelled");
     }
 
-    /** Those that come before the venue looks at the tag say nothing about an earlier copy, so none of them reads as a wrong order. */
+    /** A code that asks for another try would have a program send the same {@code orderLinkId} for ever, once a passing cause has used that up. */
+    static void refuseIfUsedUp(Response.Rejected rejection) {
+        if (rejection.finalForTag()
+                && (rejection.reason() == RejectReason.RateLimit || PASSING.contains(rejection.reason()))) {
+            throw Refusal.rejected(
+                    rejection.reason() == RejectReason.RateLimit ? TOO_MANY_ORDERS : OTHER,
+                    RejectionText.IN_UNITS.of(rejection)
+                            + "; the order is rejected for good, so send it with a new orderLinkId");
+        }
+    }
+
+    /** Unless they are final, those with a passing cause say nothing about an earlier copy, so none of them reads as a wrong order. */
     static Refusal of(Response.Rejected rejection, RejectionText notation, Ids ids) {
         String text = notation.of(rejection);
+        if (PASSING.contains(rejection.reason())) {
+            return Refusal.notCarriedOut();
+        }
         return switch (rejection.reason()) {
-            case DeadlinePassed, VenueRestarted, Overloaded, LoginEnded, CancelUnfinished, RejectedByOperator ->
-                Refusal.notCarriedOut();
+            case TagForgotten ->
+                Refusal.outsideWindow(
+                        "this copy has not been carried out, and is too old for the venue to know what became of any other; look its orderLinkId up in order/history");
+            case UnknownInstrument ->
+                rejection.finalForTag()
+                        ? Refusal.badParameter("there was no such symbol when this orderLinkId was first used")
+                        : Refusal.rejected(OTHER, text);
             case RateLimit -> Refusal.rejected(Refusal.TOO_MANY, text);
             case SessionDisabled -> Refusal.revokedKey();
             case NotPermitted -> Refusal.rejected(10_005, "this key may only read");
@@ -72,7 +102,8 @@ final class Rejections {
     }
 
     private static Refusal duplicate(Response.Rejected rejection, Ids ids) {
-        String orderId = ids.order((int) rejection.allowed(), rejection.actual());
+        // The core's ID for an order is the number of the record that accepted it.
+        String orderId = ids.orderAcceptedBy(rejection.detail(), (int) rejection.allowed(), rejection.actual());
         return Refusal.rejected(
                         DUPLICATE, "this orderLinkId, or this very request, has already made the order " + orderId)
                 .with(JsonObject.of("orderId", orderId));

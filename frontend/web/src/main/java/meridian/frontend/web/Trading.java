@@ -4,6 +4,9 @@ import io.vertx.core.json.JsonObject;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import meridian.client.OrderName;
 import meridian.client.RejectionText;
 import meridian.client.Response;
@@ -18,6 +21,8 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
 
     /** A cancel that waits behind it on a WebSocket is still in time. */
     private static final long LOOK_UP_NANOS = KeySession.DEADLINE_NANOS * 2 / 3;
+
+    private static final long FRESH_MILLIS = 1_000;
 
     /**
      * @param signed empty if the request has no signature of its own
@@ -84,7 +89,15 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
             long waitedMillis = Documents.millis(System.nanoTime() - instruction.receivedNanos());
             instruction.key().loss().to(instruction.program()).onOrder(name, instruction.madeMillis(), waitedMillis);
         }
-        Market market = markets.findAtAnyAge(fields.category(), fields.text("symbol"));
+        Market market;
+        try {
+            market = markets.findAtAnyAge(fields.category(), fields.text("symbol"));
+        } catch (Refusal unlisted) {
+            if (operation.equals("create") && fields.has("orderLinkId") && unlisted.retCode != Refusal.NO_CODE) {
+                return rejectForGood(instruction, ids, unlisted);
+            }
+            throw unlisted;
+        }
         if (operation.equals("create")) {
             return create(instruction, ids, market);
         }
@@ -96,25 +109,71 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
                 .thenApply(outcome -> answer(outcome, instruction, ids, market, order.tag()));
     }
 
-    /**
-     * This server can only guess on which side of the market a trigger is. The venue rejects a wrong guess, and the stop is then sent facing the other
-     * way. The first try has spent the signature, so a replay never comes to the second.
-     */
     private CompletableFuture<JsonObject> create(Instruction instruction, Ids ids, Market market) {
         Query fields = instruction.fields();
         String tag = OrderRequests.tag(fields, instruction.signature());
-        boolean isGuess = OrderRequests.lacksDirection(fields, market);
-        long price = isGuess ? lastPrice(market) : 0;
-        return sendOnce(instruction, OrderRequests.create(fields, market, tag, trigger -> trigger > price), ids)
-                .thenCompose(outcome -> isGuess
-                                && outcome instanceof Response.Rejected rejection
-                                && rejection.reason() == RejectReason.WouldTrigger
-                        ? send(
-                                instruction,
-                                OrderRequests.create(fields, market, tag, trigger -> trigger <= price),
-                                ids.timelines().present())
+        UnsafeBuffer order = OrderRequests.create(fields, market, tag, trigger -> true);
+        boolean lacksDirection = OrderRequests.lacksDirection(fields, market);
+        if (lacksDirection) {
+            OrderRequests.leaveDirectionToVenue(order);
+        }
+        fields.refuseUnread();
+        return send(instruction, dated(instruction, order), ids.timelines().present())
+                .thenCompose(outcome -> lacksDirection && leavesTagFree(outcome, RejectReason.InvalidField)
+                        ? guessDirection(instruction, ids, market, tag)
                         : CompletableFuture.completedFuture(outcome))
-                .thenApply(outcome -> answer(outcome, instruction, ids, market, tag));
+                .thenApply(outcome -> {
+                    if (fields.has("orderLinkId") && outcome instanceof Response.Rejected rejection) {
+                        Rejections.refuseIfUsedUp(rejection);
+                    }
+                    return answer(outcome, instruction, ids, market, tag);
+                });
+    }
+
+    /** The venue must know the age of an order that is not fresh, in case it has forgotten an earlier copy. A signed one always says it. */
+    private static UnsafeBuffer dated(Instruction instruction, UnsafeBuffer order) {
+        boolean isFresh = System.currentTimeMillis() - instruction.madeMillis() < FRESH_MILLIS;
+        return instruction.signed().isPresent()
+                        || isFresh
+                        || !instruction.fields().has("orderLinkId")
+                ? instruction.once(order)
+                : OrderRequests.once(
+                        ThreadLocalRandom.current().nextLong(), instruction.madeMillis(), order.byteArray());
+    }
+
+    /** The symbol may be listed by the time another copy comes, or have been when an earlier one came. So the venue must give this outcome. */
+    private CompletableFuture<JsonObject> rejectForGood(Instruction instruction, Ids ids, Refusal unlisted) {
+        UnsafeBuffer order = OrderRequests.onNoBook(OrderRequests.tag(instruction.fields(), ""));
+        return send(instruction, dated(instruction, order), ids.timelines().present())
+                .thenApply(outcome -> {
+                    Response.Rejected rejection = (Response.Rejected) outcome;
+                    Rejections.refuseIfUsedUp(rejection);
+                    throw rejection.reason() == RejectReason.UnknownInstrument
+                            ? unlisted
+                            : Rejections.of(rejection, RejectionText.IN_UNITS, ids);
+                });
+    }
+
+    /**
+     * Until cluster version 6 is final, the venue does not choose a stop's direction. It rejects a wrong guess, and the stop is then sent facing
+     * the other way. The first try has spent the signature, so a replay never comes to these.
+     */
+    private CompletableFuture<Response> guessDirection(Instruction instruction, Ids ids, Market market, String tag) {
+        long price = lastPrice(market);
+        Function<LongPredicate, CompletableFuture<Response>> guess = isAbove -> send(
+                instruction,
+                OrderRequests.create(instruction.fields(), market, tag, isAbove),
+                ids.timelines().present());
+        return guess.apply(trigger -> trigger > price)
+                .thenCompose(outcome -> leavesTagFree(outcome, RejectReason.WouldTrigger)
+                        ? guess.apply(trigger -> trigger <= price)
+                        : CompletableFuture.completedFuture(outcome));
+    }
+
+    private static boolean leavesTagFree(Response outcome, RejectReason reason) {
+        return outcome instanceof Response.Rejected rejection
+                && rejection.reason() == reason
+                && !rejection.finalForTag();
     }
 
     private long lastPrice(Market market) {

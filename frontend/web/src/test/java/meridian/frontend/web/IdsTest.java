@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import meridian.client.RejectionText;
+import meridian.client.Response;
 import meridian.client.query.VenueTimelines;
 import meridian.client.query.VenueTimelines.RequestsEnd;
 import meridian.client.query.VenueTimelines.Timeline;
 import meridian.history.read.OrderState;
+import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.Test;
 
 /** Session 7 has placed its order n in timeline n. The venue began to keep ends with the second timeline, and has forgotten that of the third. */
@@ -30,6 +33,16 @@ class IdsTest {
         assertThat(knowing(3).orderNamed("7-3-0000000003").orderRef()).isEqualTo(3);
         assertThat(knowing(3).orderNamed("7-3-0000000004").orderRef()).isEqualTo(3);
         assertThatThrownBy(() -> knowing(4).orderNamed("7-4-0000000003")).hasMessageContaining("history was lost");
+    }
+
+    @Test
+    void theAnswerToADuplicateGivesItThatNameToo() {
+        var duplicate = new Response.Rejected(new Response.Header(1, 500, 1, 9), RejectReason.DuplicateTag, 300, 7, 3);
+
+        assertThat(Rejections.of(duplicate, RejectionText.IN_UNITS, forgetful)
+                        .result
+                        .getString("orderId"))
+                .isEqualTo(whole.order(7, 3));
     }
 
     private Ids knowing(long orderRef) {

@@ -60,6 +60,7 @@ public final class Tag {
     public static final int REF_TAG_ID = 371;
     public static final int REF_MSG_TYPE = 372;
     public static final int SESSION_REJECT_REASON = 373;
+    public static final int BUSINESS_REJECT_REF_ID = 379;
     public static final int BUSINESS_REJECT_REASON = 380;
     public static final int GROSS_TRADE_AMT = 381;
     public static final int EXPIRE_DATE = 432;

@@ -38,12 +38,18 @@ public final class TraderReport {
     private static final char MASS_CANCEL_REJECTED = '0';
     private static final int MASS_CANCEL_UNSUPPORTED = 0;
 
+    /** A BusinessRejectReason. */
+    private static final int UNKNOWN_ID = 1;
+
     /** In an ExecID. It makes that differ from every fill's. */
     private static final int NO_SIDE = 0;
 
     private TraderReport() {}
 
     public static char type(FixOrderReportDecoder report) {
+        if (report.refusal() == RejectReason.TagForgotten) {
+            return Fix.BUSINESS_REJECT;
+        }
         boolean isAboutAChange = report.kind() == FixRequestKind.Cancel || report.kind() == FixRequestKind.Replace;
         if (isAboutAChange && report.execType() == FixExecType.Refused) {
             return Fix.ORDER_CANCEL_REJECT;
@@ -53,13 +59,34 @@ public final class TraderReport {
 
     /** Adds the body to a message whose header has been written. */
     public static void write(FixOrderReportDecoder report, Notation notation, FixWriter message) {
+        if (type(report) == Fix.BUSINESS_REJECT) {
+            writeUnknownFate(report, message);
+            return;
+        }
         switch (type(report)) {
             case Fix.ORDER_CANCEL_REJECT -> writeCancelReject(report, message);
             case Fix.ORDER_MASS_CANCEL_REPORT -> writeMassCancelReport(report, message);
             default -> writeExecutionReport(report, notation, message);
         }
         message.integer(Tag.SECONDARY_ORDER_ID, report.reportNumber()).time(Tag.TRANSACT_TIME, report.time());
-        writeIfAny(Tag.TEXT, text(report), message);
+        boolean isRepeated = report.execType() == FixExecType.Refused && report.count() != 0;
+        writeIfAny(
+                Tag.TEXT, text(report) + (isRepeated ? " (as for the first message with this ClOrdID)" : ""), message);
+    }
+
+    /** An ExecutionReport would have to give the order some OrdStatus. This message has no field for the report's number. */
+    private static void writeUnknownFate(FixOrderReportDecoder report, FixWriter message) {
+        message.character(
+                        Tag.REF_MSG_TYPE,
+                        report.kind() == FixRequestKind.Replace
+                                ? Fix.ORDER_CANCEL_REPLACE_REQUEST
+                                : Fix.NEW_ORDER_SINGLE)
+                .text(Tag.BUSINESS_REJECT_REF_ID, report.clOrdId())
+                .integer(Tag.BUSINESS_REJECT_REASON, UNKNOWN_ID)
+                .text(
+                        Tag.TEXT,
+                        "TagForgotten: this copy has no effect, and is too old for the venue to know what became of the first (report "
+                                + report.reportNumber() + ")");
     }
 
     private static void writeExecutionReport(FixOrderReportDecoder report, Notation notation, FixWriter message) {

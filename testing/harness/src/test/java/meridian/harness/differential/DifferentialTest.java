@@ -94,7 +94,7 @@ class DifferentialTest {
         duel(SequenceGenerator.VERSION_SIX, EnumSet.allOf(Feature.class));
 
         OF_VERSION_SIX.forEach(value -> System.out.printf("%,13d %s%n", reached.getOrDefault(value, 0L), value));
-        assertThat(reached.keySet()).containsAll(OF_VERSION_SIX);
+        assertThat(reached.keySet()).containsAll(OF_VERSION_SIX).contains(RejectReason.TagForgotten);
     }
 
     /** Of all the seeds that fail, it reports the one that does so soonest. */

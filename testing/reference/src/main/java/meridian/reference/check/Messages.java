@@ -48,6 +48,7 @@ import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
 import meridian.protocol.sbe.SetProtectionDecoder;
 import meridian.protocol.sbe.ShedDecoder;
+import meridian.protocol.sbe.ShedTaggedDecoder;
 import meridian.protocol.sbe.SnapshotEndDecoder;
 import meridian.protocol.sbe.SnapshotEntryDecoder;
 import meridian.protocol.sbe.SnapshotStartDecoder;
@@ -71,6 +72,7 @@ public final class Messages {
             ReplaceOrderDecoder::new,
             MassCancelDecoder::new,
             ShedDecoder::new,
+            ShedTaggedDecoder::new,
             StopReplacedDecoder::new,
             FixRequestDecoder::new,
             FixOrderReportDecoder::new,

@@ -125,7 +125,7 @@ final class SessionJudge implements Judge {
         // Among millions, some order has the digest of its Shed. But a sequenced order has a deadline, and a Shed has
         // none.
         boolean isNotTheRequest = sequenced != digest || (Messages.hasDeadline(request) && deadlines.get(id) == 0);
-        if (isNotTheRequest && sequenced == stamp.digestOfShed(id)) {
+        if (isNotTheRequest && isShed(sequenced, id, request)) {
             if (!Messages.hasDeadline(request)) {
                 trial.violations.add(Kind.REQUEST_ALTERED, "only orders may be shed, and %s sent %s", name, request);
             }
@@ -185,6 +185,12 @@ final class SessionJudge implements Judge {
         if (reason == RejectReason.RateLimit) {
             rateLimitedNanos = timeNanos;
         }
+    }
+
+    private boolean isShed(int sequenced, long id, DirectBuffer request) {
+        return sequenced == stamp.digestOfShed(id)
+                || (Envelope.isTagged(request, 0, request.capacity())
+                        && sequenced == stamp.digestOfShedTagged(id, request));
     }
 
     /** The two seconds start afresh when the client resumes reading. */

@@ -95,6 +95,13 @@ final class Stamp {
         return digestOfCopy(header.encodedLength() + shed.encodedLength());
     }
 
+    /** The same if the front end kept the tag of this order, which must have one. */
+    int digestOfShedTagged(long clientOrderId, DirectBuffer order) {
+        int length = Envelope.writeShedTagged(copy, 0, clientOrderId, order, 0);
+        forgetVersion();
+        return digestOfCopy(length);
+    }
+
     /** FIX 4.4 carries time in whole milliseconds, and {@code sinceLastReport} only as gap fills. */
     int digestOfReport(DirectBuffer report) {
         int sinceLastReport = switch (Messages.template(report)) {

@@ -219,7 +219,7 @@ final class Backlogs {
         }
         byte[] tag = extendedOrders.newTag();
         boolean keepsFew = world.newestVersion() >= 5 && dice.oneIn(2);
-        for (int second = 0; second < 124; second++) {
+        for (int second = 0; second < (world.newestVersion() >= 6 ? 304 : 124); second++) {
             if (keepsFew && (second == 1 || second == 122)) {
                 nodes.announceHeap(second == 1 ? 1 : 4_096);
             }

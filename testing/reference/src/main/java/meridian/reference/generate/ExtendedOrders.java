@@ -177,13 +177,17 @@ final class ExtendedOrders {
         return tag(++lastTag);
     }
 
+    byte[] earlierTag() {
+        return tag(lastTag + 1 - (int) dice.scaleUpTo(lastTag));
+    }
+
     private boolean send(Trader trader, ExtendedOrderEncoder order) {
         return tape.request(trader.sessionId(), withExtras(order));
     }
 
     private ExtendedOrderEncoder withExtras(ExtendedOrderEncoder order) {
         if (world.uses(Feature.TAGS) && dice.oneIn(world.versionIsFinal ? 2 : 20)) {
-            order.putTag(dice.oneIn(5) ? tag(lastTag + 1 - (int) dice.scaleUpTo(lastTag)) : newTag(), 0);
+            order.putTag(dice.oneIn(5) ? earlierTag() : newTag(), 0);
         }
         if (world.uses(Feature.EXPIRY) && dice.oneIn(3)) {
             long life = dice.oneIn(20)
@@ -198,6 +202,9 @@ final class ExtendedOrders {
         TriggerKind kind = dice.oneIn(3) ? TriggerKind.TakeProfit : TriggerKind.Stop;
         long ticksAway = dice.oneIn(8) ? dice.scaleUpTo(market.mid / market.tick) : dice.between(-1, 6);
         boolean rises = (side == Side.Buy) == (kind == TriggerKind.Stop);
+        if (world.newestVersion() >= 6 && dice.oneIn(8)) {
+            kind = TriggerKind.Either;
+        }
         order.triggerKind(dice.spoils() ? TriggerKind.get((short) dice.oneOf(0, 3)) : kind)
                 .triggerSource(TriggerSource.get((short) dice.between(0, dice.spoils() ? 2 : 1)))
                 .triggerPrice(dice.spoil(market.mid + market.tick * (rises ? ticksAway : -ticksAway)));

@@ -90,6 +90,7 @@ final class Families {
                         .fromAccountId(dice.spoilInt(from.accountId))
                         .toAccountId(dice.spoilInt(to.accountId))
                         .assetId(dice.spoilShort(assetId))
-                        .amount(dice.spoil(amount)));
+                        .amount(dice.spoil(amount))
+                        .reference(world.newestVersion() >= 6 && dice.oneIn(2) ? dice.spoil(amount % 50) : 0));
     }
 }

@@ -13,6 +13,7 @@ import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopEncoder;
 import meridian.protocol.sbe.ShedEncoder;
 import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TimeInForce;
 import meridian.reference.check.Messages;
 import meridian.reference.generate.World.Market;
 import meridian.reference.generate.World.Quote;
@@ -54,6 +55,37 @@ final class FixEngines {
         } else {
             referTo(dice.oneIn(30) ? dice.pick(trader.owner().sessions) : trader, sent);
         }
+    }
+
+    /** Renames a few new orders before the event, and again after it. */
+    void renameAround(Runnable event) {
+        Trader trader = dice.pick(world.whales);
+        clearingFirms.connect(trader.sessionId());
+        List<Sent> sent = sentBySession.computeIfAbsent(trader.sessionId(), first -> new ArrayList<>());
+        List<Sent> orders = new ArrayList<>();
+        for (Market market : world.markets) {
+            byte[] tag = extendedOrders.newTag();
+            long price = market.mid - 3 * market.tick;
+            ExtendedOrderEncoder order = extendedOrders
+                    .oneLot(market, Side.Buy, TimeInForce.GoodTillCancel, price)
+                    .putTag(tag, 0);
+            if (send(trader, tape.carry(order), FixRequestKind.NewOrder, tag)) {
+                orders.add(rename(trader, new Sent(tag, Side.Buy, new Quote(0, market, price, market.lot))));
+            }
+        }
+        event.run();
+        orders.forEach(order -> sent.add(rename(trader, order)));
+    }
+
+    private Sent rename(Trader trader, Sent old) {
+        FixRequestEncoder request = tape.carry(tape.start(new ReplaceStopEncoder())
+                        .price(old.terms().price())
+                        .quantity(old.terms().quantity()))
+                .putOrigClOrdId(old.tag(), 0)
+                .instrumentId((short) old.terms().market().id)
+                .code((byte) '1');
+        byte[] tag = extendedOrders.newTag();
+        return send(trader, request, FixRequestKind.Replace, tag) ? new Sent(tag, old.side(), old.terms()) : old;
     }
 
     private void newOrder(Trader trader, List<Sent> sent) {

@@ -168,7 +168,14 @@ public final class SequenceGenerator implements OutputHandler {
         if (world.newestVersion() >= 5) {
             weigh(Feature.AUCTIONS, 1, unspoiled(2, backlogs::reduceACrossedPostOnlyOrder));
         }
-        weigh(Feature.FIX, 1_200, new FixEngines(dice, world, tape, new ClearingFirms(dice, world, tape), orders)::act);
+        FixEngines engines = new FixEngines(dice, world, tape, new ClearingFirms(dice, world, tape), orders);
+        weigh(Feature.FIX, 1_200, engines::act);
+        if (world.newestVersion() >= 6) {
+            Copies copies = new Copies(dice, world, tape, nodes, orders, engines);
+            weigh(Feature.TAGS, 300, copies::any);
+            weigh(Feature.TAGS, 1, copies::overflowTheMemory);
+            weigh(Feature.FIX, 1, unspoiled(1, copies::finaliseAmidFixOrders));
+        }
         Staff staff = new Staff(dice, world, tape, operators);
         weigh(Feature.ROLES, 8, () -> staff.delegate(() -> dice.pick(actions).run()));
         weigh(Feature.FEE_TIERS, 10, staff::defineTier);

@@ -5,6 +5,7 @@ import static meridian.reference.model.Rejection.requireAtLeast;
 import static meridian.reference.model.Rejection.requireAtMost;
 
 import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.RejectReason;
@@ -12,6 +13,7 @@ import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.sbe.TriggerKind;
 import meridian.protocol.sbe.TriggerSource;
+import org.agrona.MutableDirectBuffer;
 
 /** New orders with a trigger, a partner, a tag, an amount or an expiry (sections 12, 13 and 15). */
 final class ExtendedOrders {
@@ -34,10 +36,16 @@ final class ExtendedOrders {
     void accept(Session session, ExtendedOrderDecoder request) {
         trading.checkDeadline(session, request.deadline());
         String tag = Tags.text(request::tag);
+        boolean mayLast = request.triggerKind() != TriggerKind.None
+                || request.timeInForce() == TimeInForce.GoodTillCancel
+                || request.timeInForce() == TimeInForce.PostOnly;
         if (!tag.isEmpty()) {
-            venue.tags.check(session.account, tag);
+            venue.tags.check(session.account, tag, mayLast);
         }
         Instrument instrument = trading.tradable(request.instrumentId());
+        if (request.triggerKind() == TriggerKind.Either && venue.finalVersion >= 6) {
+            chooseKind(request, instrument);
+        }
         require(
                 request.quoteAmount() == 0 ? hasValidTrigger(request) : isValidBuyByAmount(request, instrument),
                 RejectReason.InvalidField);
@@ -52,7 +60,7 @@ final class ExtendedOrders {
         }
 
         if (!tag.isEmpty()) {
-            venue.tags.take(order, tag);
+            venue.tags.take(order, tag, mayLast);
         }
         outputs.accepted(order, request);
         if (order.partner != null) {
@@ -63,6 +71,18 @@ final class ExtendedOrders {
             trading.enter(order);
         }
         trading.charge(session, walked, Case.WALK_CHARGED);
+    }
+
+    /** Rewrites the request, which is a copy. */
+    private void chooseKind(ExtendedOrderDecoder request, Instrument book) {
+        long price = request.triggerSource() == TriggerSource.LastTrade && book.lastTrade != 0
+                ? book.lastTrade
+                : book.reference;
+        boolean isStop = request.side() == Side.Buy ? request.triggerPrice() > price : request.triggerPrice() <= price;
+        new ExtendedOrderEncoder()
+                .wrap((MutableDirectBuffer) request.buffer(), request.offset())
+                .triggerKind(isStop ? TriggerKind.Stop : TriggerKind.TakeProfit);
+        venue.count(Case.TRIGGER_KIND_CHOSEN);
     }
 
     private void check(Order order, ExtendedOrderDecoder request) {

@@ -31,8 +31,7 @@ final class FixReports {
     void rejected(Session session, RejectReason reason) {
         FixMessage message = venue.fixMessage;
         if (message != null) {
-            boolean repeat = message.flaw() == RejectReason.DuplicateTag
-                    && message.fields().resent() == Flag.Yes;
+            boolean repeat = message.copiesAnOrder() && message.fields().resent() == Flag.Yes;
             venue.countIf(repeat, Case.FIX_RESENT);
             report(
                     session,
@@ -77,6 +76,9 @@ final class FixReports {
         }
         if (outcome && venue.fixMessage != null) {
             repeat(venue.fixMessage.fields(), report);
+            if (venue.fixMessage.repeated() != null) {
+                report.faultyTag(venue.fixMessage.repeated().faultyTag()).count(1);
+            }
         }
         session.sinceLastReport = 0;
         handler.onOutput(Channel.CLEARING, session.id, ++session.clearingMessages, buffer, 0, buffer.capacity());

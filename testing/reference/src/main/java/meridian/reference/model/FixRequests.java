@@ -3,14 +3,19 @@ package meridian.reference.model;
 import static meridian.reference.model.Rejection.require;
 
 import java.util.List;
+import java.util.Set;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.FixRequestKind;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassCancelDecoder;
+import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
+import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
 import meridian.protocol.sbe.ShedDecoder;
 import meridian.protocol.sbe.TimeInForce;
@@ -22,6 +27,13 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class FixRequests {
     private static final int CARGO = FixRequestDecoder.BLOCK_LENGTH;
     private static final int CARGO_BLOCK = CARGO + MessageHeaderDecoder.ENCODED_LENGTH;
+    private static final Set<Integer> WITH_DEADLINES = Set.of(
+            NewOrderDecoder.TEMPLATE_ID,
+            ReplaceOrderDecoder.TEMPLATE_ID,
+            ExtendedOrderDecoder.TEMPLATE_ID,
+            ReplaceStopDecoder.TEMPLATE_ID,
+            ReplaceAccountOrderDecoder.TEMPLATE_ID,
+            MassQuoteDecoder.TEMPLATE_ID);
 
     private final Venue venue;
     private final Payload payload;
@@ -34,8 +46,26 @@ final class FixRequests {
         this.outputs = outputs;
     }
 
-    /** For every request, before check 1. Points the payload at the cargo, if that is to be the request. */
-    void unwrap(Session session) {
+    /**
+     * For every request, before check 1. Points the payload at the cargo, if that is to be the request.
+     *
+     * @return the time in milliseconds by which it is old, or null if it cannot be
+     */
+    Long unwrap(Session session) {
+        int cargoLength = payload.length() - CARGO_BLOCK;
+        open(session);
+        if (venue.fixMessage == null || venue.fixMessage.fields().resent() != Flag.Yes) {
+            return null;
+        }
+        boolean hasDeadline = cargoLength >= MessageHeaderDecoder.ENCODED_LENGTH + 16
+                && WITH_DEADLINES.contains(
+                        (int) bytes.getShort(CARGO + MessageHeaderDecoder.templateIdEncodingOffset()));
+        long deadline = hasDeadline ? bytes.getLong(CARGO_BLOCK + ExtendedOrderDecoder.deadlineEncodingOffset()) : 0;
+        boolean isNow = deadline == 0 && venue.fixMessage.fields().faultyTag() == 0;
+        return (isNow ? venue.nowNanos : Math.abs(deadline)) / 1_000_000 - 61_500;
+    }
+
+    private void open(Session session) {
         if (!isOne() || !payload.isFramed() || payload.blockLength() < FixRequestDecoder.BLOCK_LENGTH) {
             return;
         }
@@ -53,16 +83,16 @@ final class FixRequests {
             return;
         }
         session.received = request.msgSeqNum();
-        Order repeated = kind == FixRequestKind.NewOrder || kind == FixRequestKind.Replace
-                ? venue.tags.takerOf(session.account, Tags.text(request::clOrdId))
-                : null;
+        String tag =
+                kind == FixRequestKind.NewOrder || kind == FixRequestKind.Replace ? Tags.text(request::clOrdId) : "";
+        Order repeated = venue.tags.takerOf(session.account, tag);
         Order named = namesAnOrder(kind) ? venue.tags.takerOf(session.account, Tags.text(request::origClOrdId)) : null;
         Order own = named != null && named.session == session ? named : null;
-        RejectReason flaw = repeated != null
+        RejectReason flaw = repeated != null || venue.tags.refusalOf(session.account, tag) != null
                 ? RejectReason.DuplicateTag
                 : Rejection.reasonOf(() -> check(request, own, cargoLength));
         boolean aboutRepeat = repeated != null && (kind == FixRequestKind.NewOrder || request.resent() == Flag.Yes);
-        venue.fixMessage = new FixMessage(request, flaw, aboutRepeat ? repeated : own);
+        venue.fixMessage = new FixMessage(request, flaw, aboutRepeat ? repeated : own, repeated != null, null);
         venue.countIf(flaw != null, Case.FIX_FLAWED);
         if (flaw != null || kind == FixRequestKind.Status) {
             return;
@@ -132,7 +162,7 @@ final class FixRequests {
                         == ReplaceStopDecoder.TEMPLATE_ID) {
             checkWhatIsRuledOut(order);
         }
-        venue.tags.checkRoom(order.account);
+        venue.tags.checkRoomToRename(order);
     }
 
     private void checkWhatIsRuledOut(Order order) {

@@ -176,6 +176,9 @@ final class Governance {
 
     void finaliseVersion(FinaliseVersionDecoder request) {
         require(request.clusterVersion() == venue.version, RejectReason.VersionOutOfReach);
+        if (venue.finalVersion == 5 && venue.version == 6) {
+            venue.tags.pages.raiseEveryHorizon();
+        }
         venue.finalVersion = venue.version;
         venue.rollingBack = false;
     }

@@ -24,19 +24,25 @@ final class Nonces {
     private final Map<Integer, Long> horizons = new HashMap<>();
     private final UnsafeBuffer bytes = new UnsafeBuffer(new byte[1 << 17]);
 
+    /** The time by which the request that was opened last is old, or null if it was no {@code Once}. */
+    Long judgedMillis;
+
     Nonces(Venue venue) {
         this.venue = venue;
     }
 
     /** For every request. Returns whether it is a replay, and points the payload at the cargo, if that is to be the request. */
     boolean open(Session session, Payload payload) {
-        if (!isWhole(payload, OnceDecoder.TEMPLATE_ID, OnceDecoder.BLOCK_LENGTH)
+        judgedMillis = null;
+        if (!payload.isWhole(OnceDecoder.TEMPLATE_ID, OnceDecoder.BLOCK_LENGTH)
                 || session.kind != SessionKind.Trader
                 || session.readOnly
                 || venue.finalVersion < 4) {
             return false;
         }
         OnceDecoder once = payload.read(new OnceDecoder());
+        long nowMillis = venue.nowNanos / 1_000_000;
+        judgedMillis = 2 * Math.min(Math.max(once.madeAt(), 0), nowMillis) - nowMillis;
         boolean replay = once.madeAt() <= horizons.getOrDefault(session.id, 0L)
                 || queue.putIfAbsent(new Spent(session.id, once.nonce()), once.madeAt()) != null;
         if (!replay && queue.size() > venue.memory.room() / 8_192) {
@@ -54,15 +60,11 @@ final class Nonces {
     }
 
     Rejection rejectionOfReplay(Session session, Payload request) {
-        Order taker = isWhole(request, ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.BLOCK_LENGTH)
+        Order taker = request.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.BLOCK_LENGTH)
                 ? venue.tags.takerOf(session.account, Tags.text(request.read(new ExtendedOrderDecoder())::tag))
                 : null;
         return taker == null
                 ? new Rejection(RejectReason.Replayed, 0)
                 : new Rejection(RejectReason.Replayed, taker.id, taker.session.id, taker.ref);
-    }
-
-    private static boolean isWhole(Payload payload, int template, int blockLength) {
-        return payload.names(template) && payload.isFramed() && payload.blockLength() >= blockLength;
     }
 }

@@ -46,6 +46,10 @@ final class Order {
     boolean isStopLoss;
     Order partner;
     String tag;
+    boolean wasRenamed;
+    boolean wasRenamedBeforeSix;
+    /** Its last tag has been forgotten from a page. */
+    boolean isForgotten;
     /** 0 for never. */
     long expiresAt;
     /** How much of its life venue time may have missed. */

@@ -98,7 +98,7 @@ final class Outputs {
                         .detail(rejection.detail)
                         .allowed(rejection.allowed)
                         .actual(rejection.actual)
-                        .finalForTag(Flag.No));
+                        .finalForTag(rejection.finalForTag ? Flag.Yes : Flag.No));
         fix.rejected(session, rejection.reason);
     }
 

@@ -41,6 +41,10 @@ final class Payload {
         return length >= HEADER && header.templateId() == template;
     }
 
+    boolean isWhole(int template, int blockLength) {
+        return names(template) && isFramed() && blockLength() >= blockLength;
+    }
+
     int length() {
         return length;
     }

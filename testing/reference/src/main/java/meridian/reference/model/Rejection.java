@@ -8,6 +8,7 @@ final class Rejection extends RuntimeException {
     final long detail;
     final long allowed;
     final long actual;
+    boolean finalForTag;
 
     Rejection(RejectReason reason, long detail) {
         this(reason, detail, 0, 0);
@@ -19,6 +20,13 @@ final class Rejection extends RuntimeException {
         this.detail = detail;
         this.allowed = allowed;
         this.actual = actual;
+    }
+
+    /** The same, as a tag keeps it. */
+    Rejection asFinal() {
+        Rejection kept = new Rejection(reason, detail == 1 ? 1 : 0, allowed, actual);
+        kept.finalForTag = true;
+        return kept;
     }
 
     static void require(boolean condition, RejectReason otherwise) {

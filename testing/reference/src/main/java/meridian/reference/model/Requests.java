@@ -14,6 +14,7 @@ import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.ShedDecoder;
+import meridian.protocol.sbe.ShedTaggedDecoder;
 import meridian.protocol.sbe.TimeInForce;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
@@ -25,6 +26,7 @@ final class Requests {
 
     private static final int BYTES_PER_UNIT = 64;
     private static final int SHED_BYTES = 16;
+    private static final int SHED_TAGGED_BYTES = 52;
 
     private final Venue venue;
     private final Outputs outputs;
@@ -33,6 +35,7 @@ final class Requests {
     private final FixRequests fix;
     private final StaffRoles roles;
     private final Nonces nonces;
+    private final FirstOutcomes firstOutcomes;
     private final ById<Kind<?>> kindsByTemplate = new ById<>();
     private int declaredVersion = Governance.FIRST_VERSION;
 
@@ -47,6 +50,7 @@ final class Requests {
         this.fix = fix;
         this.roles = roles;
         this.nonces = new Nonces(venue);
+        this.firstOutcomes = new FirstOutcomes(venue);
         this.venue = venue;
         this.outputs = outputs;
         this.changes = changes;
@@ -71,14 +75,28 @@ final class Requests {
     }
 
     void perform(Session session, Payload payload) {
-        fix.unwrap(session);
+        Long resentMillis = fix.unwrap(session);
+        boolean replay = !session.disabled && !session.locked && nonces.open(session, payload);
+        firstOutcomes.onRequest(session, payload, venue.fixMessage != null ? resentMillis : nonces.judgedMillis);
+        try {
+            checkAndPerform(session, payload, replay);
+        } catch (Rejection rejection) {
+            throw firstOutcomes.outcome(session, rejection);
+        }
+    }
+
+    private boolean isShed(Payload payload) {
+        return (payload.length() == SHED_BYTES && payload.isWhole(ShedDecoder.TEMPLATE_ID, 0))
+                || (payload.length() == SHED_TAGGED_BYTES
+                        && payload.isWhole(ShedTaggedDecoder.TEMPLATE_ID, 0)
+                        && venue.version >= 6);
+    }
+
+    private void checkAndPerform(Session session, Payload payload, boolean replay) {
         require(!session.disabled, RejectReason.SessionDisabled);
         require(!session.locked, RejectReason.LoginEnded);
-        boolean replay = nonces.open(session, payload);
+        require(!isShed(payload), RejectReason.Overloaded);
         int length = payload.length();
-        require(
-                length != SHED_BYTES || !payload.isFramed() || payload.template() != ShedDecoder.TEMPLATE_ID,
-                RejectReason.Overloaded);
         if (replay) {
             throw nonces.rejectionOfReplay(session, payload);
         }
@@ -116,6 +134,7 @@ final class Requests {
         int units = fix.isOne() ? 1 : Math.max(1, (length + BYTES_PER_UNIT - 1) / BYTES_PER_UNIT);
         venue.countIf(units > 1 && session.isRateLimited(), Case.REQUEST_OF_SEVERAL_UNITS);
         session.spend(usefulCancel ? units - 1 : units, venue.nowNanos);
+        require(!firstOutcomes.isOld(), RejectReason.TagForgotten);
         if (failed != null) {
             throw failed;
         }

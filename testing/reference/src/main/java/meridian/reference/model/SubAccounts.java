@@ -4,6 +4,8 @@ import static meridian.reference.model.Numbers.between;
 import static meridian.reference.model.Rejection.require;
 import static meridian.reference.model.Rejection.requireAtMost;
 
+import java.util.HashMap;
+import java.util.Map;
 import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.MoveFundsDecoder;
 import meridian.protocol.sbe.OpenSubAccountDecoder;
@@ -16,6 +18,11 @@ final class SubAccounts {
     private final Venue venue;
     private final Outputs outputs;
     private final Membership membership;
+    private final Map<MoveName, Move> moves = new HashMap<>();
+
+    private record MoveName(Account sender, long reference) {}
+
+    private record Move(Account from, Account to, int assetId, long amount) {}
 
     SubAccounts(Venue venue, Outputs outputs, Membership membership) {
         this.venue = venue;
@@ -39,13 +46,20 @@ final class SubAccounts {
     }
 
     void moveFunds(Session sender, MoveFundsDecoder request) {
-        venue.requireFinal(4);
+        venue.requireFinal(request.reference() == 0 ? 4 : 6);
         require(venue.version < 5 || !sender.isKey, RejectReason.NotPermitted);
         Account from = within(sender.account, request.fromAccountId());
         Account to = within(sender.account, request.toAccountId());
         int assetId = venue.asset(request.assetId()).id;
         long amount = request.amount();
         require(amount > 0 && from != to, RejectReason.InvalidField);
+        MoveName reference = new MoveName(sender.account, request.reference());
+        Move move = new Move(from, to, assetId, amount);
+        Move earlier = moves.get(reference);
+        venue.countIf(move.equals(earlier), Case.MOVE_REPEATED);
+        require(
+                earlier == null,
+                move.equals(earlier) ? RejectReason.DuplicateReference : RejectReason.ReferenceConflict);
         venue.check(!from.withdrawalsFrozen, RejectReason.WithdrawalsFrozen, Case.MOVE_FROM_FROZEN_ACCOUNT);
         venue.check(
                 assetId != Numbers.MARGIN_ASSET || !from.isUnpriced(venue),
@@ -58,6 +72,10 @@ final class SubAccounts {
         venue.count(Case.FUNDS_MOVED);
         credit(from, assetId, -amount, to);
         credit(to, assetId, amount, from);
+        if (request.reference() != 0) {
+            moves.put(reference, move);
+            venue.tags.pages.write(sender, TagPages.Kind.MOVES, 4, () -> moves.remove(reference));
+        }
         outputs.done(sender);
     }
 

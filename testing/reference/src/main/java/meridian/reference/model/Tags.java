@@ -17,8 +17,11 @@ import meridian.protocol.sbe.RejectReason;
 final class Tags {
     private static final int MAX_PER_TICK = 10_000;
 
+    final TagPages pages;
+
     private final Venue venue;
     private final Map<Account, Map<String, Order>> byAccount = new HashMap<>();
+    private final Map<Account, Map<String, Refusal>> refusals = new HashMap<>();
     private final Queue<Ended> ended = new ArrayDeque<>();
     /** By session ID, oldest first. */
     private final Map<Integer, Queue<Ended>> kept = new TreeMap<>();
@@ -30,8 +33,12 @@ final class Tags {
 
     private record Ended(Account account, int sessionId, String tag, long dueNanos) {}
 
+    /** A rejection that has taken a tag. */
+    record Refusal(Rejection rejection, int faultyTag) {}
+
     Tags(Venue venue) {
         this.venue = venue;
+        this.pages = new TagPages(venue);
     }
 
     /** The field without the zeros at its end. */
@@ -52,12 +59,25 @@ final class Tags {
         return text.chars().allMatch(each -> between(each, 33, 126));
     }
 
-    /** The order that took the tag, or null unless the account has it. */
+    /** The order that took the tag, or null unless the account has it from one. */
     Order takerOf(Account account, String text) {
-        return of(account).get(text);
+        Order taker = of(account).get(text);
+        return taker == null || taker.isForgotten ? null : taker;
     }
 
-    void check(Account account, String text) {
+    /** Null unless the account has the tag from a rejection. */
+    Refusal refusalOf(Account account, String text) {
+        return refusals.getOrDefault(account, Map.of()).get(text);
+    }
+
+    void refuse(Session session, String text, Refusal refusal) {
+        Map<String, Refusal> own = refusals.computeIfAbsent(session.account, first -> new HashMap<>());
+        own.put(text, refusal);
+        pages.write(session, TagPages.Kind.UNTRADED, 4, () -> own.remove(text));
+    }
+
+    /** @param mayLast whether the order has a trigger, or is GoodTillCancel or PostOnly */
+    void check(Account account, String text, boolean mayLast) {
         venue.requireFinal(4);
         require(isValid(text), RejectReason.InvalidField);
         Order earlier = takerOf(account, text);
@@ -65,10 +85,25 @@ final class Tags {
             venue.countIf(earlier.open == 0, Case.TAG_OF_ENDED_ORDER_REPEATED);
             throw new Rejection(RejectReason.DuplicateTag, earlier.id, earlier.session.id, earlier.ref);
         }
-        checkRoom(account);
+        require(refusalOf(account, text) == null, RejectReason.DuplicateTag);
+        if (venue.finalVersion < 6) {
+            checkRoom(account);
+        } else if (mayLast) {
+            venue.memory.checkExtra(this::countOneMore);
+        }
     }
 
-    void checkRoom(Account account) {
+    void checkRoomToRename(Order order) {
+        if (hasOlderRules(order)) {
+            checkRoom(order.account);
+        }
+    }
+
+    private boolean hasOlderRules(Order order) {
+        return venue.finalVersion < 6 || order.wasRenamedBeforeSix;
+    }
+
+    private void checkRoom(Account account) {
         venue.check(
                 countByAccount.getOrDefault(account, 0)
                         < 3 * (venue.memory.room() / (venue.finalVersion >= 5 ? 400 : 640) - count),
@@ -77,8 +112,10 @@ final class Tags {
         venue.memory.checkExtra(this::countOneMore);
     }
 
-    void take(Order order, String text) {
-        venue.memory.apply(this::countOneMore);
+    void take(Order order, String text, boolean mayLast) {
+        if (mayLast || venue.finalVersion < 6) {
+            venue.memory.apply(this::countOneMore);
+        }
         count++;
         countByAccount.merge(order.account, 1, Integer::sum);
         order.tag = text;
@@ -89,12 +126,34 @@ final class Tags {
     void onReplaced(Order order) {
         if (venue.fixMessage != null) {
             venue.count(Case.FIX_REPLACED);
-            end(order);
-            take(order, text(venue.fixMessage.fields()::clOrdId));
+            end(order, false);
+            order.wasRenamed = true;
+            order.wasRenamedBeforeSix |= venue.finalVersion < 6;
+            venue.countIf(venue.finalVersion >= 6 && order.wasRenamedBeforeSix, Case.RENAMED_UNDER_OLDER_RULES);
+            take(order, text(venue.fixMessage.fields()::clOrdId), true);
         }
     }
 
     void end(Order order) {
+        end(order, true);
+    }
+
+    private void end(Order order, boolean isLast) {
+        if (!hasOlderRules(order)) {
+            count--;
+            countByAccount.merge(order.account, -1, Integer::sum);
+            boolean isLong = order.filled > 0 || order.wasRenamed || order.id >= 1L << 48 || order.ref >= 1L << 37;
+            String text = order.tag;
+            pages.write(
+                    order.session,
+                    order.filled > 0 ? TagPages.Kind.TRADED : TagPages.Kind.UNTRADED,
+                    isLast && isLong ? 7 : 4,
+                    () -> {
+                        order.isForgotten |= isLast;
+                        of(order.account).remove(text, order);
+                    });
+            return;
+        }
         ended.add(new Ended(
                 order.account,
                 order.session.id,
@@ -103,6 +162,9 @@ final class Tags {
     }
 
     void onTick() {
+        if (venue.finalVersion >= 6) {
+            pages.onTick();
+        }
         for (int taken = 0;
                 taken < MAX_PER_TICK && !ended.isEmpty() && venue.runningNanos > ended.peek().dueNanos;
                 taken++) {
@@ -140,6 +202,9 @@ final class Tags {
     private void forget(Ended tag) {
         of(tag.account).remove(tag.tag);
         venue.count(Case.TAG_FORGOTTEN);
+        if (venue.finalVersion >= 6) {
+            pages.raiseEveryHorizon();
+        }
     }
 
     private Map<String, Order> of(Account account) {

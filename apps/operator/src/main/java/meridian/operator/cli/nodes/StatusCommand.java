@@ -82,6 +82,7 @@ public final class StatusCommand extends ClusterCommand {
         warnOfHalt(statuses, out);
         warnOfShortDisks(statuses, out);
         warnOfSmallHeaps(statuses, out);
+        TagMemoryNote.of(statuses).ifPresent(out::println);
     }
 
     private static void warnOfHalt(List<NodeStatus> statuses, PrintWriter out) {

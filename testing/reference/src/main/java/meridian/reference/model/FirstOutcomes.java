@@ -1,0 +1,93 @@
+package meridian.reference.model;
+
+import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.FixRequestKind;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.ShedTaggedDecoder;
+
+/** Section 13, "The first outcome is final". */
+final class FirstOutcomes {
+    private final Venue venue;
+
+    /** Null unless the present request bears one. */
+    private String tag;
+
+    private boolean old;
+
+    FirstOutcomes(Venue venue) {
+        this.venue = venue;
+    }
+
+    /**
+     * For a request that has been unwrapped as far as it will be.
+     *
+     * @param judgedMillis the time by which it is old, or null if it cannot be
+     */
+    void onRequest(Session session, Payload request, Long judgedMillis) {
+        String text = venue.finalVersion < 6 || session.kind != SessionKind.Trader || session.readOnly
+                ? ""
+                : textOf(session, request);
+        tag = text.isEmpty() || !Tags.isValid(text) ? null : text;
+        long horizon = tag == null || judgedMillis == null ? 0 : venue.tags.pages.horizonMillis(session.account);
+        old = horizon > 0 && horizon > judgedMillis;
+    }
+
+    boolean isOld() {
+        return old;
+    }
+
+    /** The outcome of the present request, which a check has rejected. */
+    Rejection outcome(Session session, Rejection rejection) {
+        if (tag == null) {
+            return rejection;
+        }
+        FixMessage message = venue.fixMessage;
+        Order taker = venue.tags.takerOf(session.account, tag);
+        Tags.Refusal earlier = venue.tags.refusalOf(session.account, tag);
+        Rejection outcome;
+        if (taker != null) {
+            venue.countIf(rejection.reason != RejectReason.DuplicateTag, Case.COPY_NAMES_ITS_ORDER);
+            outcome = new Rejection(RejectReason.DuplicateTag, taker.id, taker.session.id, taker.ref);
+        } else if (earlier != null) {
+            venue.count(message == null ? Case.REJECTION_REPEATED : Case.FIX_REJECTION_REPEATED);
+            outcome = earlier.rejection();
+        } else if (rejection.reason == RejectReason.Replayed) {
+            outcome = rejection;
+        } else if (old) {
+            venue.count(message == null ? Case.OLD_COPY_IN_A_ONCE : Case.OLD_COPY_BY_FIX);
+            outcome = new Rejection(RejectReason.TagForgotten, 0);
+        } else {
+            boolean isFlawed = message != null && message.flaw() != null;
+            outcome = (isFlawed ? new Rejection(message.flaw(), 0) : rejection).asFinal();
+            venue.tags.refuse(
+                    session,
+                    tag,
+                    new Tags.Refusal(
+                            outcome, message == null ? 0 : message.fields().faultyTag()));
+        }
+        if (message != null) {
+            venue.fixMessage = new FixMessage(
+                    message.fields(), outcome.reason, message.subject(), message.copiesAnOrder(), earlier);
+        }
+        return outcome;
+    }
+
+    private String textOf(Session session, Payload request) {
+        if (venue.fixMessage != null) {
+            FixRequestKind kind = venue.fixMessage.fields().kind();
+            return kind == FixRequestKind.NewOrder || kind == FixRequestKind.Replace
+                    ? Tags.text(venue.fixMessage.fields()::clOrdId)
+                    : "";
+        }
+        if (session.disabled || session.locked) {
+            return "";
+        }
+        if (request.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.BLOCK_LENGTH)) {
+            return Tags.text(request.read(new ExtendedOrderDecoder())::tag);
+        }
+        return request.isWhole(ShedTaggedDecoder.TEMPLATE_ID, ShedTaggedDecoder.BLOCK_LENGTH)
+                ? Tags.text(request.read(new ShedTaggedDecoder())::tag)
+                : "";
+    }
+}
