@@ -37,7 +37,6 @@ final class DisplacedOrders {
     private final Ticket other;
     private final int[] rows = new int[MOST];
     private final Predicate<Order> isSought = this::isSought;
-    private final Predicate<Order> isPlain = order -> !order.isWaiting() && !order.isReduceOnly();
     private Side soughtSide;
     private boolean seeksStopLosses;
     private int count;
@@ -127,7 +126,7 @@ final class DisplacedOrders {
     /** Cancels the plain orders that stand before those, on both sides. Returns how many orders it has looked at. */
     int clearWhatWasSeen(Ticket close) {
         keep();
-        int looked = addFirst(close, isPlain);
+        int looked = addFirst(close, DisplacedOrders::isPlain);
         int all = count;
         keep();
         for (int index = 0, spared = 0; index < all; index++) {
@@ -223,8 +222,12 @@ final class DisplacedOrders {
         }
     }
 
+    private static boolean isPlain(Order order) {
+        return !order.isWaiting() && !order.isReduceOnly();
+    }
+
     private boolean isSought(Order order) {
-        return isPlain.test(order) && order.side() == soughtSide && released.isStopLoss(order) == seeksStopLosses;
+        return isPlain(order) && order.side() == soughtSide && released.isStopLoss(order) == seeksStopLosses;
     }
 
     private void setAsideSelection() {
