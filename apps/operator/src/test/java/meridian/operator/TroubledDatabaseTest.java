@@ -127,7 +127,8 @@ class TroubledDatabaseTest extends HistoryScene {
         postgres.client(
                 "psql",
                 "-c",
-                "drop table mendings; drop function require_progress cascade; delete from flyway_schema_history where version > '3'");
+                "drop table mendings, fill_totals; drop index fills_by_order, last_fills_by_account;"
+                        + " drop function require_progress, forget_totals cascade; delete from flyway_schema_history where version > '3'");
         postgres.client("pg_dump", "-Fc", "-f", "dump");
         database.migrate();
         postgres.client("pg_restore", "--clean", "dump");
@@ -137,6 +138,24 @@ class TroubledDatabaseTest extends HistoryScene {
             assertThat(sql.update("delete from mendings")).isZero();
             assertThatThrownBy(() -> sql.update("insert into transfers select * from transfers"))
                     .hasMessageContaining("takes no rows from elsewhere");
+        }
+    }
+
+    @Test
+    void whoeverCouldReadFillsCanReadTheirTotalsAfterAnUpgrade() throws Exception {
+        try (Sql sql = connect()) {
+            sql.update("grant select on fills to pg_monitor");
+            sql.update("delete from flyway_schema_history where version = '7'");
+            sql.commit();
+
+            database.migrate();
+
+            assertThat(sql.list(
+                            "select has_table_privilege('pg_monitor', 'fill_totals', 'select')",
+                            row -> row.getBoolean(1)))
+                    .containsExactly(true);
+            assertThat(sql.mayRead("fill_totals")).isTrue();
+            assertThat(sql.mayRead("no_such_table")).isFalse();
         }
     }
 

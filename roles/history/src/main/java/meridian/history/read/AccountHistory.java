@@ -33,9 +33,9 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
     private static final int LARGEST_SLICE = 8_192;
     private static final long LONGEST_SEARCH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** Its orders' values are not rounded. */
+    /** Its orders' values are in atoms, and leave out fills from before cluster version 5. */
     public AccountHistory(Sql sql, int accountId) {
-        this(sql, accountId, fill -> BigDecimal.valueOf(fill.price()).multiply(BigDecimal.valueOf(fill.quantity())));
+        this(sql, accountId, fill -> BigDecimal.valueOf(Objects.requireNonNullElse(fill.notional(), 0L)));
     }
 
     @FunctionalInterface
@@ -115,6 +115,7 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
                 order by 1 desc, 2 desc, 3 desc""".formatted(books.condition());
         List<OrderState.Id> ids = inSlices(
                 page,
+                "fills where open_quantity = 0 and",
                 (from, through) -> sql.list(
                         ended,
                         AccountHistory::orderId,
@@ -161,7 +162,8 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
                 id.sessionId(),
                 id.orderRef());
         if (found.order != null && !found.neverTraded) {
-            addFills(found.order);
+            new OrderFills(sql, accountId, id)
+                    .forEach(found.order.acceptedNanos(), fill -> found.order.onFilled(fill, valuation.apply(fill)));
         }
         return Optional.ofNullable(found.order);
     }
@@ -225,15 +227,16 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
                     where a.account_id = f.account_id and a.session_id = f.session_id and a.order_ref = f.order_ref and a.event = 'Accepted'
                     limit 1)) as tag
                 from fills f
-                where account_id = ? and time_nanos between ? and ? and %s and (? or (session_id = ? and order_ref = ?))
-                order by time_nanos desc, execution_id desc limit ? offset ?""".formatted(books.condition()),
+                where account_id = ? and time_nanos between ? and ? and %s %s
+                order by time_nanos desc, execution_id desc limit ? offset ?""".formatted(
+                        books.condition(),
+                        order == null
+                                ? ""
+                                : "and session_id = " + order.sessionId() + " and order_ref = " + order.orderRef()),
                 row -> fill(row, Objects.toString(row.getString("tag"), "")),
                 accountId,
                 page.fromNanos(),
                 page.throughNanos(),
-                order == null,
-                order == null ? 0 : order.sessionId(),
-                order == null ? 0 : order.orderRef(),
                 page.limit(),
                 page.skipped());
     }
@@ -242,6 +245,7 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
     public List<Entry> ledger(int assetId, long throughSequence, Page page) throws SQLException {
         return inSlices(
                 page,
+                "fills where",
                 (from, through) -> sql.list(
                         """
                 select * from ledger
@@ -276,7 +280,7 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
     }
 
     /** A database would sort all of an account's rows to find the newest of several tables. So it is given short periods, until the page is full. */
-    private <T> List<T> inSlices(Page page, Period<T> period) throws SQLException {
+    private <T> List<T> inSlices(Page page, String fillsWhere, Period<T> period) throws SQLException {
         List<T> rows = new ArrayList<>();
         long startNanos = System.nanoTime();
         long through = page.throughNanos();
@@ -287,7 +291,7 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
             long from = Math.max(
                     page.fromNanos(),
                     Math.max(
-                            timeOfRow("fills where", through, size),
+                            timeOfRow(fillsWhere, through, size),
                             timeOfRow("order_events where event = 'Cancelled' and", through, size)));
             rows.addAll(period.newestFirst(from, through));
             if (rows.size() < page.skipped()) {
@@ -321,39 +325,7 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
                 .orElse(0L);
     }
 
-    /** Fills have no index by order, which would slow the writer. So the account's are searched from the order's start to its end. */
-    private void addFills(OrderState order) throws SQLException {
-        String ofOrder =
-                " from fills where account_id = ? and time_nanos between ? and ? and session_id = ? and order_ref = ?";
-        OrderState.Id id = order.id();
-        long endNanos = order.isCancelled()
-                ? order.changedNanos()
-                : sql
-                        .list(
-                                "select time_nanos" + ofOrder + " and open_quantity = 0 order by time_nanos limit 1",
-                                row -> row.getLong(1),
-                                accountId,
-                                order.changedNanos(),
-                                Long.MAX_VALUE,
-                                id.sessionId(),
-                                id.orderRef())
-                        .stream()
-                        .findFirst()
-                        .orElse(Long.MAX_VALUE);
-        sql.forEach(
-                "select *" + ofOrder,
-                row -> {
-                    Fill fill = fill(row, "");
-                    order.onFilled(fill, valuation.apply(fill));
-                },
-                accountId,
-                order.acceptedNanos(),
-                endNanos,
-                id.sessionId(),
-                id.orderRef());
-    }
-
-    private static Fill fill(ResultSet row, String tag) throws SQLException {
+    static Fill fill(ResultSet row, String tag) throws SQLException {
         return new Fill(
                 row.getLong("sequence"),
                 row.getLong("time_nanos"),

@@ -36,6 +36,9 @@ public final class HistoryWriter implements AutoCloseable {
             for (Map.Entry<Table, Rows> table : batch.tables().entrySet()) {
                 database.insert(sql, table.getKey(), table.getValue());
             }
+            if (batch.tables().containsKey(Table.FILLS)) {
+                FillTotals.update(sql, batch.tables().get(Table.FILLS));
+            }
             CandleTable.merge(sql, batch.candles());
             return true;
         });

@@ -5,9 +5,12 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.postgresql.PGConnection;
 
 /** One connection, always in a transaction. Values go in as parameters, and never into a statement's text. */
 public final class Sql implements AutoCloseable {
@@ -24,6 +27,7 @@ public final class Sql implements AutoCloseable {
     }
 
     private final Connection connection;
+    private final Map<String, Boolean> readable = new HashMap<>();
 
     Sql(Connection connection) throws SQLException {
         this.connection = connection;
@@ -71,7 +75,19 @@ public final class Sql implements AutoCloseable {
         return all;
     }
 
+    /** Whether the table is there, and this user may read it. The answer holds until the next commit. */
+    public boolean mayRead(String table) throws SQLException {
+        if (!readable.containsKey(table)) {
+            String question = connection.isWrapperFor(PGConnection.class)
+                    ? "select 1 where has_table_privilege(to_regclass(?), 'select')"
+                    : "select 1 from sqlite_master where name = ?";
+            readable.put(table, !list(question, row -> true, table).isEmpty());
+        }
+        return readable.get(table);
+    }
+
     public void commit() throws SQLException {
+        readable.clear();
         connection.commit();
     }
 
