@@ -109,14 +109,15 @@ async function aWrongTopicIsNamedAndSpoilsNoOther() {
 /** An amendment of the price takes the order off the book and puts it back, in two messages of the feed. */
 async function noBookIsShownInTheMiddleOfAnAmendment() {
   await newSpot('MOVING', 651, trader);
-  const orderId = await place(trader, 'MOVING/USD', 'buy', 1, 10);
+  const orderId = await place(trader, 'MOVING/USD', 'buy', 2, 10);
   const [ask, stream, topic] = [await admittedSocket(trader), await listen('public/spot'), 'orderbook.1.MOVING-USD'];
   await eventually(async () => assert.equal((await trader.fetchOrderBook('MOVING/USD')).bids.length, 1));
   assert.ok((await stream.ask('subscribe', topic)).success);
-  for (let round = 0; stream.of(topic).length < 100; round++) {
+  for (let round = 0; round < 100; round++) {
     const move = (_, step) => ask('order.amend', { category: 'spot', symbol: 'MOVING-USD', orderId, price: (9.7 + ((round + step) % 29) / 100).toFixed(2) });
     await Promise.all(Array.from({ length: 100 }, move));
   }
+  await eventually(() => assert.ok(new Set(stream.of(topic).map(({ data }) => data.u)).size > 1));
   assert.deepEqual(stream.of(topic).filter(({ data }) => data.b.length !== 1), []);
 }
 

@@ -14,6 +14,7 @@
     <type name="CompId" primitiveType="char" length="64" characterEncoding="US-ASCII"/>
     <type name="ActionText" primitiveType="char" length="512" characterEncoding="US-ASCII"/>
     <type name="ReferenceText" primitiveType="char" length="128" characterEncoding="US-ASCII"/>
+    <type name="Password" primitiveType="char" length="10" characterEncoding="US-ASCII"/>
     <type name="OrderTag" primitiveType="char" length="36" characterEncoding="US-ASCII"/>
     <type name="CredentialBytes" primitiveType="uint8" length="48" description="A 16-byte salt, then SHA-256 of salt and password"/>
     <type name="BookSet" primitiveType="uint8" length="128" description="Instrument n is bit n % 8 of byte n / 8"/>
@@ -1289,6 +1290,12 @@
     <field name="maintenanceMarginBps" id="4" type="int16"/>
     <field name="tierQuantity" id="5" type="int64"/>
     <field name="firstAccountId" id="6" type="int32"/>
+  </sbe:message>
+  <sbe:message name="GuestQuery" id="239" sinceVersion="6" description="Followed by a whole query, which is answered as this session's">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="minSequence" id="2" type="int64"/>
+    <field name="sessionId" id="3" type="int32"/>
+    <field name="password" id="4" type="Password"/>
   </sbe:message>
   <sbe:message name="QueryAnswered" id="240">
     <field name="sequence" id="1" type="int64"/>

@@ -1,12 +1,20 @@
 package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import meridian.client.query.GuestQueries;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.platform.NodeRole;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -28,7 +36,7 @@ class WebAnswersTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"requests", "reads", "bybit", "copies", "guards", "outages", "loss"})
+    @ValueSource(strings = {"requests", "reads", "bybit", "readers", "copies", "guards", "outages", "loss"})
     void everyScenePasses(String script) throws Exception {
         ccxt.run(script + ".test.js");
     }
@@ -66,6 +74,30 @@ class WebAnswersTest {
         Process arabic = new ProcessBuilder(command).redirectErrorStream(true).start();
 
         assertThat(arabic.getInputStream()).asString(StandardCharsets.UTF_8).contains("for account 11 ");
+    }
+
+    @Test
+    void aGuestOfAConnectionHasItsOwnRightsAndNotThoseOfItsHost() throws IOException {
+        JsonNode key = new ObjectMapper().readTree(Shell.succeed(venue, "api-key create 12 --json"));
+        int sessionId = key.get("session").asInt();
+        try (LocalCluster cluster = LocalCluster.attach(venue, any -> Launch.supervised());
+                SharedConnection host = new SharedConnection(
+                        cluster.config().serviceAddresses(NodeRole.QUERIES),
+                        11,
+                        cluster.passwords().of(11))) {
+            GuestQueries guest = host.guest(sessionId, key.get("password").asText());
+
+            assertThat(guest.account(0).accountId()).isEqualTo(12);
+            assertThatThrownBy(() -> guest.account(11)).hasMessageContaining("NotPermitted");
+            assertThatThrownBy(() -> host.guest(sessionId, "wrong").account(0)).hasMessageContaining("NotPermitted");
+
+            Shell.succeed(venue, "api-key revoke " + key.get("key").asText());
+
+            assertThatThrownBy(() -> Stream.generate(() -> guest.account(0)).forEach(account -> {}))
+                    .hasMessageContaining("NotPermitted");
+            assertThat(host.guest(11, cluster.passwords().of(11)).account(0).accountId())
+                    .isEqualTo(11);
+        }
     }
 
     @AfterAll

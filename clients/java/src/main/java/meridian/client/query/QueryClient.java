@@ -4,10 +4,10 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import meridian.client.OrderName;
@@ -17,13 +17,9 @@ import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.protocol.Envelope;
 import meridian.protocol.QueryLimits;
-import meridian.protocol.sbe.AccountQueryEncoder;
-import meridian.protocol.sbe.ApiKeysQueryEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MarginQueryEncoder;
 import meridian.protocol.sbe.MarginReportDecoder;
-import meridian.protocol.sbe.OrderQueryEncoder;
-import meridian.protocol.sbe.OrdersQueryEncoder;
 import meridian.protocol.sbe.QueryAnsweredDecoder;
 import meridian.protocol.sbe.QueryRefusedDecoder;
 import meridian.protocol.sbe.ReferenceQueryEncoder;
@@ -69,6 +65,17 @@ public final class QueryClient extends SoupReplicaConnection {
             reason = replica + ": " + why;
         }
     }
+
+    final AccountQueries accounts = new AccountQueries() {
+        @Override
+        <E extends MessageEncoderFlyweight> Replies ask(E encoder, Consumer<E> fields) {
+            return QueryClient.this.ask(() -> {
+                fields.accept(request(encoder));
+                stamp(encoder.buffer(), encoder.offset(), queryId, floor());
+                return encoder;
+            });
+        }
+    };
 
     private final ClientNetwork network;
     private final LastFailure lastFailure;
@@ -128,88 +135,29 @@ public final class QueryClient extends SoupReplicaConnection {
         return lastFailure.isFinal;
     }
 
-    /** @param accountId 0 for the session's own */
+    /** See {@link AccountQueries#account}. */
     public AccountStatement account(int accountId) {
-        return AccountStatement.of(ask(() -> request(new AccountQueryEncoder())
-                .queryId(queryId)
-                .minSequence(floor())
-                .accountId(accountId)));
+        return accounts.account(accountId);
     }
 
-    /**
-     * An account's open orders: by session, then by instrument, and then oldest first. Up to 511 come in one answer. More take several, and
-     * the list then has every order that was open throughout.
-     *
-     * @param accountId 0 for the session's own
-     * @param instrumentId 0 for all
-     */
+    /** See {@link AccountQueries#openOrders}. */
     public List<OwnOrder> openOrders(int accountId, int instrumentId) {
-        List<OwnOrder> orders = new ArrayList<>();
-        for (int stepBack = 1; ; ) {
-            try {
-                List<OwnOrder> page = openOrdersAfter(
-                        accountId, instrumentId, orders.isEmpty() ? null : orders.get(orders.size() - 1));
-                orders.addAll(page);
-                if (page.size() < QueryLimits.ORDERS_PER_ANSWER) {
-                    return orders;
-                }
-                stepBack = 1;
-            } catch (QueryException e) {
-                if (refusal != RefusalReason.UnknownOrder) {
-                    throw e;
-                }
-                orders.subList(Math.max(0, orders.size() - stepBack), orders.size())
-                        .clear();
-                stepBack *= 2;
-            }
-        }
+        return accounts.openOrders(accountId, instrumentId);
     }
 
-    private List<OwnOrder> openOrdersAfter(int accountId, int instrumentId, OwnOrder last) {
-        return OwnOrder.allOf(ask(() -> {
-            OrdersQueryEncoder page = request(new OrdersQueryEncoder())
-                    .queryId(queryId)
-                    .minSequence(floor())
-                    .accountId(accountId)
-                    .instrumentId((short) Math.min(instrumentId, Short.MAX_VALUE))
-                    .afterSessionId(0);
-            return last == null
-                    ? page
-                    : page.afterSessionId(last.sessionId())
-                            .afterInstrumentId((short) last.instrumentId())
-                            .afterOrderId(last.orderId())
-                            .afterOrderRef(last.orderRef());
-        }));
-    }
-
-    /** Finds an open order. By its tag, it also finds one that has ended, for as long as the account has that tag. */
+    /** See {@link AccountQueries#order}. */
     public Optional<OwnOrder> order(int accountId, OrderName name) {
-        return OwnOrder.allOf(ask(() -> request(new OrderQueryEncoder())
-                        .queryId(queryId)
-                        .minSequence(floor())
-                        .accountId(accountId)
-                        .sessionId(name.sessionId())
-                        .orderRef(name.orderRef())
-                        .tag(name.tag())))
-                .stream()
-                .findFirst();
+        return accounts.order(accountId, name);
     }
 
-    /** An account's API keys, oldest first. Those that are disabled have been revoked. */
+    /** See {@link AccountQueries#apiKeys}. */
     public List<SessionTerms> apiKeys(int accountId) {
-        return askAboutSessions(accountId).all(new SessionReportDecoder(), SessionTerms::of);
+        return accounts.apiKeys(accountId);
     }
 
-    /** The venue's timelines, and in which of them each of an account's orders was placed. */
+    /** See {@link AccountQueries#timelines}. */
     public VenueTimelines timelines(int accountId) {
-        return VenueTimelines.of(askAboutSessions(accountId));
-    }
-
-    private Replies askAboutSessions(int accountId) {
-        return ask(() -> request(new ApiKeysQueryEncoder())
-                .queryId(queryId)
-                .minSequence(floor())
-                .accountId(accountId));
+        return accounts.timelines(accountId);
     }
 
     public ReferenceData reference() {

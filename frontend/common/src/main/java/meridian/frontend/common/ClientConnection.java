@@ -184,7 +184,7 @@ public abstract class ClientConnection {
     }
 
     final void logIn(String username, String password, boolean takesAnyState) {
-        login = new Login(this, frontEnd, username, password, takesAnyState);
+        login = new Login(this, frontEnd, username, password, takesAnyState, this::onVerdict);
         frontEnd.connections.onClaim(this);
         frontEnd.earlyLogins.add(login);
         if (frontEnd.supply() != Supply.PROMPT) {
@@ -350,8 +350,12 @@ public abstract class ClientConnection {
             login.endFirstCheck();
         }
         leavePlace();
+        endGuests();
         onClosed();
     }
+
+    /** For a connection that other sessions can share. */
+    void endGuests() {}
 
     private void leavePlace() {
         if (placed) {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.nio.ByteOrder;
 import meridian.delivery.Asker;
+import meridian.delivery.LoginClaim;
 import meridian.delivery.ReplicaPair;
 import meridian.delivery.topics.Query;
 import meridian.delivery.topics.WholeQuery;
@@ -33,6 +34,36 @@ public final class ClientQueries implements Asker {
 
     private static final long ANY_AGE = -1;
 
+    /** The session whose queries these are. */
+    interface Asking {
+        LoginClaim claim();
+
+        boolean isOperator();
+
+        /** @param hasAccess if not, its password has been changed or it is disabled, and nothing is sent for it */
+        void onAnswered(boolean hasAccess);
+    }
+
+    private record OwnLogin(SoupConnection client) implements Asking {
+        @Override
+        public LoginClaim claim() {
+            return client.claim();
+        }
+
+        @Override
+        public boolean isOperator() {
+            return client.isOperator();
+        }
+
+        @Override
+        public void onAnswered(boolean hasAccess) {
+            if (!hasAccess) {
+                client.onAccessLost();
+            }
+        }
+    }
+
+    private final Asking session;
     private final SoupConnection client;
     private final FrontEnd frontEnd;
     private final ReplicaPair replicas;
@@ -43,6 +74,11 @@ public final class ClientQueries implements Asker {
     private boolean takesAnyAge;
 
     public ClientQueries(SoupConnection client, FrontEnd frontEnd) {
+        this(client, frontEnd, new OwnLogin(client));
+    }
+
+    ClientQueries(SoupConnection client, FrontEnd frontEnd, Asking session) {
+        this.session = session;
         this.client = client;
         this.frontEnd = frontEnd;
         replicas = frontEnd.replicas();
@@ -89,7 +125,7 @@ public final class ClientQueries implements Asker {
             asking = true;
             askedId = query.queryId();
             takesAnyAge = query.minSequence() == ANY_AGE;
-            Query question = new Query(templateId, query.queryId(), subjectId, client.isOperator(), client.claim());
+            Query question = new Query(templateId, query.queryId(), subjectId, session.isOperator(), session.claim());
             if (whole == null) {
                 replicas.ask(Query.TOPIC, question.encode(), this);
             } else {
@@ -111,8 +147,8 @@ public final class ClientQueries implements Asker {
     @Override
     public void onAnswer(DirectBuffer packets, int offset, int length) {
         asking = false;
+        session.onAnswered(length > 0);
         if (length == 0) {
-            client.onAccessLost();
             return;
         }
         if (takesAnyAge || isRecent(packets, offset, length)) {
@@ -135,7 +171,7 @@ public final class ClientQueries implements Asker {
         return frontEnd.clock().nanoTime() - asOfNanos <= FrontEnd.MAX_LAG_NANOS;
     }
 
-    private void refuse(long queryId, RefusalReason reason) {
+    void refuse(long queryId, RefusalReason reason) {
         Packets refusal = new Packets(Packets.sizeOf(QueryRefusedEncoder.BLOCK_LENGTH));
         refusal.add(new QueryRefusedEncoder())
                 .sequence(replicas.position())

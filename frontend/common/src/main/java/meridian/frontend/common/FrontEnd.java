@@ -19,6 +19,7 @@ import meridian.protocol.sbe.TimelineEndedDecoder;
 import meridian.protocol.soup.Notice;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2IntCounterMap;
 
 /** One thread of a front end whose clients only read: its links to two replicas, and the connections that it has accepted. */
 public abstract class FrontEnd implements Duty {
@@ -45,6 +46,9 @@ public abstract class FrontEnd implements Duty {
     final Replays replays;
     /** Those that came after the newest moment whose output is known to be here, oldest first. */
     final Queue<Login> earlyLogins = new ArrayDeque<>();
+
+    /** How many queries each account has with the replicas as a guest of some connection. */
+    final Int2IntCounterMap guestQueries = new Int2IntCounterMap(0);
 
     private final ReplicaPair replicas;
     private final SupplyWatch watch;

@@ -1,5 +1,6 @@
 package meridian.frontend.common;
 
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import meridian.delivery.Asker;
 import meridian.delivery.Guesses;
@@ -25,6 +26,7 @@ final class Login {
     private final ClientConnection connection;
     private final FrontEnd frontEnd;
     private final Guesses.Attempt attempt;
+    private final Consumer<LoginVerdict> onVerdict;
     private final long sinceNanos;
     private State state = State.HELD;
     /** For a client that may read only what is public. Only a state that is newer than the login can refuse it. */
@@ -38,7 +40,14 @@ final class Login {
     /** The first verdict. Null until then. */
     private LoginVerdict verdict;
 
-    Login(ClientConnection connection, FrontEnd frontEnd, String username, String password, boolean takesAnyState) {
+    Login(
+            ClientConnection connection,
+            FrontEnd frontEnd,
+            String username,
+            String password,
+            boolean takesAnyState,
+            Consumer<LoginVerdict> onVerdict) {
+        this.onVerdict = onVerdict;
         this.takesAnyState = takesAnyState;
         this.connection = connection;
         this.frontEnd = frontEnd;
@@ -137,7 +146,7 @@ final class Login {
         if (answer.admits()) {
             frontEnd.port.homes.onAdmitted(attempt);
         }
-        connection.onVerdict(answer);
+        onVerdict.accept(answer);
         connection.serveSoon();
     }
 

@@ -8,6 +8,7 @@ import meridian.platform.Clock;
 import meridian.platform.net.Link;
 import meridian.protocol.Envelope;
 import meridian.protocol.TimelineName;
+import meridian.protocol.sbe.GuestQueryDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.ReferenceQueryDecoder;
 import meridian.protocol.soup.LoginAccepted;
@@ -61,6 +62,9 @@ public abstract class SoupConnection extends ClientConnection {
 
     /** Null until the login has been accepted. */
     private ReaderLag lag;
+
+    /** Null until it has had a guest. */
+    private Guests guests;
 
     private boolean isLate;
     private boolean wantsEndsOfRecords;
@@ -165,7 +169,7 @@ public abstract class SoupConnection extends ClientConnection {
 
     @Override
     protected final int serve(long nowNanos) {
-        int work = serveRequests(nowNanos) + catchUp(nowNanos);
+        int work = serveRequests(nowNanos) + catchUp(nowNanos) + (guests == null ? 0 : guests.poll(nowNanos));
         if (nanosSinceHeard(nowNanos) > Soup.SILENCE_LIMIT_NANOS) {
             drop(Notice.Code.TIMED_OUT, "no heartbeat");
         } else if (nanosSinceSent(nowNanos) >= OrderEntry.WAITING_HEARTBEAT_NANOS) {
@@ -278,10 +282,7 @@ public abstract class SoupConnection extends ClientConnection {
             while (served < REQUESTS_PER_CYCLE
                     && !requests.isEmpty()
                     && hasRoom()
-                    && onRequest(
-                            Envelope.templateId(requests.element().bytes(), 0),
-                            requests.element().bytes(),
-                            nowNanos)) {
+                    && take(requests.element().bytes(), nowNanos)) {
                 requests.remove();
                 served++;
             }
@@ -292,6 +293,27 @@ public abstract class SoupConnection extends ClientConnection {
             serveSoon();
         }
         return served;
+    }
+
+    private boolean take(DirectBuffer request, long nowNanos) throws MalformedPacketException {
+        int templateId = Envelope.templateId(request, 0);
+        if (templateId != GuestQueryDecoder.TEMPLATE_ID) {
+            return onRequest(templateId, request, nowNanos);
+        }
+        guests = guests == null ? new Guests(this, frontEnd) : guests;
+        return guests.add(request);
+    }
+
+    @Override
+    protected final int readingShare() {
+        return guests == null ? 1 : Guests.READING_SHARE;
+    }
+
+    @Override
+    final void endGuests() {
+        if (guests != null) {
+            guests.end();
+        }
     }
 
     private void sendPacket(DirectBuffer whole) {

@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import meridian.client.query.AccountStatement;
-import meridian.client.query.QueryClient;
+import meridian.client.query.GuestQueries;
 import meridian.client.query.SessionTerms;
 
 /**
@@ -63,7 +63,7 @@ record AccountEndpoints(
         return Optional.ofNullable(endpoint);
     }
 
-    private <T> CompletableFuture<T> read(Reader reader, boolean isOfFills, BiFunction<QueryClient, Ids, T> question) {
+    private <T> CompletableFuture<T> read(Reader reader, boolean isOfFills, BiFunction<GuestQueries, Ids, T> question) {
         Key key = reader.key();
         return queries.ask(key, venue -> {
             Ids ids = queries.ids(key, venue);
@@ -81,7 +81,10 @@ record AccountEndpoints(
                         isOfFills,
                         (venue, ids) -> new AccountPast(
                                 markets,
-                                history.visit(key.toldThrough(ids.timelines().present()), receivedNanos),
+                                history.visit(
+                                        key.accountId(venue),
+                                        key.toldThrough(ids.timelines().present()),
+                                        receivedNanos),
                                 ids,
                                 venue.account(0)))
                 .thenCompose(past -> key.askHistory(() -> question.apply(past), keyThreads)
@@ -109,7 +112,7 @@ record AccountEndpoints(
                         .orElseGet(() -> past(reader, false, past -> past.endedOrders(query))));
     }
 
-    private static JsonObject rights(Key key, QueryClient venue) {
+    private static JsonObject rights(Key key, GuestQueries venue) {
         SessionTerms terms = venue.apiKeys(0).stream()
                 .filter(any -> any.key().equals(key.name()))
                 .findFirst()
@@ -132,7 +135,7 @@ record AccountEndpoints(
                 "unifiedMarginStatus", UNIFIED_MARGIN, "marginMode", "REGULAR_MARGIN", "blocked", account.blocked());
     }
 
-    private JsonObject coins(QueryClient venue) {
+    private JsonObject coins(GuestQueries venue) {
         venue.account(0); // For a revoked key to be told so.
         return JsonObject.of(
                 "rows",

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 import meridian.client.AccountFollower;
 import meridian.client.Response;
 import meridian.client.query.AccountStatement;
-import meridian.client.query.QueryClient;
+import meridian.client.query.GuestQueries;
 import meridian.history.read.OrderState;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
@@ -271,7 +271,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
 
     /** The answer reflects every response so far. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    private <T> void ask(Function<QueryClient, T> question, Consumer<T> then) {
+    private <T> void ask(Function<GuestQueries, T> question, Consumer<T> then) {
         long sequence = throughSequence;
         isAsking = true;
         sources.queries()

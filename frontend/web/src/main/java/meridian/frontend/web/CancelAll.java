@@ -143,7 +143,7 @@ final class CancelAll {
     }
 
     private CompletableFuture<List<Target>> listed(Set<Integer> books, long most) {
-        return trading.queries().ask(instruction.key(), venue -> {
+        return trading.queries().askForOrders(instruction.key(), venue -> {
             Ids own = trading.queries().ids(instruction.key(), venue);
             return filter.openOrders(venue, books).stream()
                     .limit(most)
@@ -227,7 +227,7 @@ final class CancelAll {
         }
         Set<Integer> books = booksOf(doubtful.stream());
         return trading.queries()
-                .ask(
+                .askForOrders(
                         instruction.key(),
                         venue -> Optional.of(withOrdersAmong(filter.openOrders(venue, books), doubtful)))
                 .completeOnTimeout(Optional.empty(), CHECKING_MILLIS, MILLISECONDS)

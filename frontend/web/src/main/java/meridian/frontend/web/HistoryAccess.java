@@ -32,6 +32,7 @@ final class HistoryAccess {
     private static final long LONGEST_VISIT_NANOS = TimeUnit.SECONDS.toNanos(15);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PROMPT_MILLIS = 200;
+    private static final int THREADS_PER_ACCOUNT = 2;
 
     /** From {@link #ask}. Its caller tries again shortly, and holds none of the few threads meanwhile. */
     static final class NotYet extends RuntimeException {
@@ -53,10 +54,12 @@ final class HistoryAccess {
 
     /** The reads for one request of a key, on a thread of that key's. They end in time even if the database hangs. */
     final class Visit {
+        private final int accountId;
         private final long receivedNanos;
         private long sequence;
 
-        private Visit(long leastSequence, long receivedNanos) {
+        private Visit(int accountId, long leastSequence, long receivedNanos) {
+            this.accountId = accountId;
             this.receivedNanos = receivedNanos;
             sequence = leastSequence;
         }
@@ -66,7 +69,7 @@ final class HistoryAccess {
                     System.nanoTime() - startNanos < CATCH_UP_NANOS && leftNanos() > 0;
                     LockSupport.parkNanos(POLL_NANOS)) {
                 Optional<Found<T>> found = readInTurn(
-                                () -> dueNanos(receivedNanos), Math.max(sequence, leastSequence), reading)
+                                accountId, () -> dueNanos(receivedNanos), Math.max(sequence, leastSequence), reading)
                         .completeOnTimeout(Optional.empty(), leftNanos(), TimeUnit.NANOSECONDS)
                         .join();
                 if (found.isPresent()) {
@@ -90,6 +93,7 @@ final class HistoryAccess {
     private final WebSettings settings;
     private final Markets markets;
     private final Executor accountThreads;
+    private final Turns<Integer> turns = new Turns<>(THREADS_PER_ACCOUNT);
     private final Queue<Sql> idle = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isFailing = new AtomicBoolean();
 
@@ -124,21 +128,22 @@ final class HistoryAccess {
     }
 
     /** Each of its reads waits until the history has the record with that number. */
-    Visit visit(long leastSequence, long receivedNanos) {
-        return new Visit(leastSequence, receivedNanos);
+    Visit visit(int accountId, long leastSequence, long receivedNanos) {
+        return new Visit(accountId, leastSequence, receivedNanos);
     }
 
     /** For what an answer can do without. It does not block. */
-    <T> CompletableFuture<Optional<T>> readIfPrompt(Reading<T> reading) {
-        return readInTurn(() -> markets.venueNanos() - STALE_NANOS, 0, reading)
+    <T> CompletableFuture<Optional<T>> readIfPrompt(int accountId, Reading<T> reading) {
+        return readInTurn(accountId, () -> markets.venueNanos() - STALE_NANOS, 0, reading)
                 .completeOnTimeout(Optional.empty(), PROMPT_MILLIS, TimeUnit.MILLISECONDS)
                 .handle((found, unavailable) -> unavailable == null ? found.map(Found::value) : Optional.empty());
     }
 
     /** One that has been completed before its turn is not made. */
     private <T> CompletableFuture<Optional<Found<T>>> readInTurn(
-            LongSupplier dueNanos, long leastSequence, Reading<T> reading) {
-        return CompletableFuture.supplyAsync(() -> read(dueNanos.getAsLong(), leastSequence, reading), accountThreads);
+            int accountId, LongSupplier dueNanos, long leastSequence, Reading<T> reading) {
+        return CompletableFuture.supplyAsync(
+                () -> read(dueNanos.getAsLong(), leastSequence, reading), turns.of(accountId, accountThreads));
     }
 
     /** Is empty unless the history has reached that time and that record. Refuses if it is far short of the time. */

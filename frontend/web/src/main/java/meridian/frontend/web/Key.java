@@ -13,7 +13,7 @@ import javax.crypto.spec.SecretKeySpec;
 import meridian.client.keys.ApiKey;
 import meridian.client.keys.MasterKey;
 import meridian.client.query.AccountStatement;
-import meridian.client.query.QueryClient;
+import meridian.client.query.GuestQueries;
 import org.agrona.collections.Long2LongHashMap;
 
 /** An API key. Only the venue knows whether it has been revoked, so all that it asks for is done under its own session. For any thread. */
@@ -66,14 +66,23 @@ final class Key {
         return password;
     }
 
-    int accountId(QueryClient venue) {
+    int accountId(GuestQueries venue) {
         if (accountId == 0) {
             accountId = venue.account(0).accountId();
         }
         return accountId;
     }
 
-    void onTimeline(Ids ownIds, LossNotice notice) {
+    /** Whose share its reads take: its account's, or its own until that is known. */
+    int owner() {
+        return accountId != 0 ? accountId : -sessionId();
+    }
+
+    /** Two reads may learn of a timeline at once, and the second must not begin its notice afresh. */
+    synchronized void onTimeline(Ids ownIds, LossNotice notice) {
+        if (ids != null && ids.timelines().present() == ownIds.timelines().present()) {
+            return;
+        }
         loss = notice; // First, since orders go out as soon as the IDs are known.
         ids = ownIds;
     }
@@ -101,9 +110,9 @@ final class Key {
     }
 
     /** For an answer that shows the account, or anything that this client has been told before. */
-    AccountStatement shownAccount(QueryClient venue) {
+    AccountStatement shownAccount(GuestQueries venue) {
         AccountStatement account = venue.account(0);
-        onTold(venue.connectedTimeline(), account.sequence());
+        onTold(venue.timeline(), account.sequence());
         return account;
     }
 

@@ -3,8 +3,8 @@ package meridian.frontend.web;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import meridian.client.query.GuestQueries;
 import meridian.client.query.OwnOrder;
-import meridian.client.query.QueryClient;
 import meridian.protocol.sbe.OrderStatus;
 
 /** Whether a request is about orders without a trigger, about stops, or about both. */
@@ -25,7 +25,7 @@ record OrderFilter(boolean plain, boolean stops) {
         return request.choice("orderFilter", NAMED, request.category().equals("spot") ? PLAIN : ALL);
     }
 
-    List<OwnOrder> openOrders(QueryClient venue, Set<Integer> bookIds) {
+    List<OwnOrder> openOrders(GuestQueries venue, Set<Integer> bookIds) {
         return venue.openOrders(0, bookIds.size() == 1 ? bookIds.iterator().next() : 0).stream()
                 .filter(order -> bookIds.contains(order.instrumentId()) && admits(order))
                 .toList();

@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.client.OrderName;
 import meridian.client.query.AccountStatement;
+import meridian.client.query.GuestQueries;
 import meridian.client.query.OwnOrder;
-import meridian.client.query.QueryClient;
 import meridian.history.read.AccountHistory;
 import meridian.history.read.OrderState;
 import meridian.protocol.Quotes;
@@ -28,7 +28,7 @@ record OrderList(List<OwnOrder> orders, String cursor, Ids ids, AccountStatement
     private static final int MOST_ORDERS = 1_000;
 
     /** Empty if the request names an order that only the history can have. */
-    static Optional<OrderList> ask(Key key, Query query, QueryClient venue, Set<Integer> bookIds, Ids ids) {
+    static Optional<OrderList> ask(Key key, Query query, GuestQueries venue, Set<Integer> bookIds, Ids ids) {
         if (ids.cannotJudge(query)) {
             return Optional.empty();
         }
@@ -67,11 +67,12 @@ record OrderList(List<OwnOrder> orders, String cursor, Ids ids, AccountStatement
         List<OrderState> known = orders.stream()
                 .map(order -> state(order, markets, accepted.nanosOf(timeline, order.orderId())))
                 .toList();
-        CompletableFuture<Optional<List<OrderState>>> fuller =
-                known.stream().allMatch(order -> order.acceptedNanos() != 0 && order.openQuantity() != 0)
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : history.readIfPrompt(sql ->
-                                fuller(known, new AccountHistory(sql, account.accountId(), markets::valueOf), markets));
+        CompletableFuture<Optional<List<OrderState>>> fuller = known.stream()
+                        .allMatch(order -> order.acceptedNanos() != 0 && order.openQuantity() != 0)
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : history.readIfPrompt(
+                        account.accountId(),
+                        sql -> fuller(known, new AccountHistory(sql, account.accountId(), markets::valueOf), markets));
         return fuller.thenApply(found -> Documents.page(
                 IntStream.range(0, orders.size())
                         .mapToObj(index -> AccountDocuments.order(

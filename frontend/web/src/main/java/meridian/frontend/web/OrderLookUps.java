@@ -7,8 +7,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import meridian.client.OrderName;
+import meridian.client.query.GuestQueries;
 import meridian.client.query.OwnOrder;
-import meridian.client.query.QueryClient;
 
 /** Finds a key's open orders by name. All that are asked for before the venue's turn comes share one read. For any thread. */
 final class OrderLookUps {
@@ -22,7 +22,7 @@ final class OrderLookUps {
 
     /** @param ask puts a question to the venue on another thread */
     synchronized CompletableFuture<Optional<OwnOrder>> find(
-            OrderName name, Function<Function<QueryClient, List<OwnOrder>>, CompletableFuture<List<OwnOrder>>> ask) {
+            OrderName name, Function<Function<GuestQueries, List<OwnOrder>>, CompletableFuture<List<OwnOrder>>> ask) {
         if (names == null || found.isDone()) {
             Set<OrderName> batch = new HashSet<>();
             names = batch;
@@ -37,7 +37,7 @@ final class OrderLookUps {
                 .findFirst());
     }
 
-    private List<OwnOrder> read(Set<OrderName> batch, QueryClient venue) {
+    private List<OwnOrder> read(Set<OrderName> batch, GuestQueries venue) {
         synchronized (this) {
             names = null;
         }

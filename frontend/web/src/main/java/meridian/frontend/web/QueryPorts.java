@@ -1,8 +1,12 @@
 package meridian.frontend.web;
 
+import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import meridian.client.query.GuestQueries;
 import meridian.client.query.QueryClient;
 import meridian.client.query.QueryException;
+import meridian.client.query.SharedQueries;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 
@@ -38,8 +42,20 @@ final class QueryPorts implements Runnable {
         }
     }
 
+    /** Keys ask the ports for market data only while these are silent. */
+    GuestQueries.Route route(VenueThread thread) {
+        SharedQueries feeds = share(thread, login.feeds());
+        SharedQueries queries = login.queries().isEmpty() ? feeds : share(thread, login.queries());
+        return new GuestQueries.Route(() -> areSilent() ? feeds : queries, login.networks());
+    }
+
+    private SharedQueries share(VenueThread thread, List<InetSocketAddress> frontEnds) {
+        return thread.start(turn -> new SharedQueries(
+                thread.network(), Clock.SYSTEM, frontEnds, login.sessionId(), login.password(), turn));
+    }
+
     /** As they are while no risk replica runs. */
-    boolean areSilent() {
-        return login.queries().isEmpty() || System.nanoTime() - answeredNanos > SILENCE_NANOS;
+    private boolean areSilent() {
+        return System.nanoTime() - answeredNanos > SILENCE_NANOS;
     }
 }

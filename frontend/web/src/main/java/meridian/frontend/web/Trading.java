@@ -71,8 +71,10 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         // After the round trip, the query reflects even an order that has just been placed elsewhere.
         CompletableFuture<Optional<OwnOrder>> found = send(
                         instruction, OrderRequests.roundTrip(), ids.timelines().present())
-                .thenCompose(newest ->
-                        instruction.key().lookUps.find(name, question -> queries.ask(instruction.key(), question)));
+                .thenCompose(newest -> instruction
+                        .key()
+                        .lookUps
+                        .find(name, question -> queries.askForOrders(instruction.key(), question)));
         return Refusal.after(LOOK_UP_NANOS, found, Refusal::notCarriedOut)
                 .thenAccept(order -> order.ifPresent(terms::requireThoseOf));
     }

@@ -8,6 +8,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import meridian.platform.Duty;
 import meridian.platform.net.ClientNetwork;
 
@@ -40,6 +42,17 @@ final class VenueThread implements Runnable, Executor {
     void attend(Duty duty) {
         duties.add(duty);
         due.add(duty);
+    }
+
+    /** Before this thread runs. The duty is given an executor, after whose tasks it gets a turn. */
+    <D extends Duty> D start(Function<Executor, D> duty) {
+        AtomicReference<D> made = new AtomicReference<>();
+        made.set(duty.apply(task -> execute(() -> {
+            task.run();
+            attend(made.get());
+        })));
+        attend(made.get());
+        return made.get();
     }
 
     void remove(Duty duty) {

@@ -30,6 +30,8 @@ public final class Web implements AutoCloseable {
     private final QueryPorts queryPorts;
     private final VenueThread orderThread;
     private final VenueThread streamThread;
+    private final VenueThread queryThread;
+    private final KeyQueries queries;
     private final List<WebServer> servers;
 
     public Web(WebSettings settings) {
@@ -40,6 +42,8 @@ public final class Web implements AutoCloseable {
         queryPorts = new QueryPorts(settings.venue());
         orderThread = new VenueThread(settings.venue().networks().get());
         streamThread = new VenueThread(settings.venue().networks().get());
+        queryThread = new VenueThread(settings.venue().networks().get());
+        queries = new KeyQueries(queryPorts.route(queryThread), markets, history);
         PrivateApi api = privateApi(settings, markets, endpoints.books(), history);
         Callers callers = new Callers(settings);
         servers = Stream.generate(() -> new WebServer(settings, endpoints, api, callers, historyThreads))
@@ -49,7 +53,7 @@ public final class Web implements AutoCloseable {
 
     private PrivateApi privateApi(WebSettings settings, Markets markets, LiveBooks books, HistoryAccess history) {
         List<InetSocketAddress> gateways = settings.venue().orders();
-        KeyQueries queries = new KeyQueries(settings.venue(), queryPorts, markets, history, keyThreads);
+
         AcceptanceTimes accepted = new AcceptanceTimes();
         return new PrivateApi(
                 new Keyring(settings),
@@ -61,7 +65,14 @@ public final class Web implements AutoCloseable {
 
     /** Returns the port. It answers that it is unavailable until it has heard from the venue. */
     public int start() {
-        List.of(endpoints.markets(), endpoints.books(), endpoints.tickers(), queryPorts, orderThread, streamThread)
+        List.of(
+                        endpoints.markets(),
+                        endpoints.books(),
+                        endpoints.tickers(),
+                        queryPorts,
+                        orderThread,
+                        streamThread,
+                        queryThread)
                 .forEach(task -> followers.execute(() -> repeat(task)));
         servers.forEach(server -> vertx.deployVerticle(server)
                 .toCompletionStage()
@@ -97,6 +108,7 @@ public final class Web implements AutoCloseable {
     public void close() {
         followers.shutdownNow();
         historyThreads.shutdownNow();
+        queries.close();
         vertx.close().await();
     }
 }

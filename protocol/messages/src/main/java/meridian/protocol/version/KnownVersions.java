@@ -19,6 +19,7 @@ import meridian.protocol.sbe.FeeTierReportEncoder;
 import meridian.protocol.sbe.FixOrderReportEncoder;
 import meridian.protocol.sbe.FixRequestEncoder;
 import meridian.protocol.sbe.FollowedThroughEncoder;
+import meridian.protocol.sbe.GuestQueryEncoder;
 import meridian.protocol.sbe.InstrumentAmendedEncoder;
 import meridian.protocol.sbe.InstrumentReportEncoder;
 import meridian.protocol.sbe.LiquidateEncoder;
@@ -198,6 +199,8 @@ public final class KnownVersions {
             .withState("subAccount.blockedWithParent");
 
     private static final ClusterVersion SIX = new ClusterVersion(6, 2)
+            // Queries that share a connection.
+            .withMessage(GuestQueryEncoder.TEMPLATE_ID)
             // Final outcomes under a tag or a reference.
             .withMessage(ShedTaggedEncoder.TEMPLATE_ID)
             .withFields(RejectedEncoder.TEMPLATE_ID, RejectedEncoder.finalForTagEncodingOffset())
