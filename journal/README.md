@@ -426,6 +426,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [880](880-no-debt-by-rounding.md) No debt by rounding
 - [881](881-one-ranking-of-the-orders-that-make-way.md) One ranking of the orders that make way
 - [882](882-the-widest-price-that-an-account-can-afford.md) The widest price that an account can afford
+- [900](900-where-a-record-ends.md) Where a record ends
+- [901](901-keys-share-a-connection-for-queries.md) Keys share a connection for queries
+- [902](902-totals-of-an-orders-fills.md) Totals of an order's fills
 - [910](910-the-arbiter-is-a-voter.md) The arbiter is a voter, and there is no lease
 - [911](911-a-bounded-loss.md) A bounded loss for sites that are far apart
 - [930](930-a-restored-venue-waits-for-its-operator.md) A restored venue waits for its operator
@@ -492,6 +495,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X3](bugs/X3-old-disks-passed-for-a-restart.md) Old disks passed for a harmless restart
 - [X21](bugs/X21-stalls-of-25-seconds.md) The venue twice stalled for about 25 s on a starved machine
 - [X24](bugs/X24-a-poisoned-record-needs-witnesses-that-threw.md) A poisoned record could not be rejected if most witnesses died before they threw
+- [SK1](bugs/SK1-programs-that-shared-a-key-shared-a-notice.md) Programs that shared a key shared one notice of lost history
 - [X32](bugs/X32-an-auth-can-be-replayed.md) A WebSocket's `auth` can be replayed
 - [X33](bugs/X33-floods-delay-logins.md) Floods of connections delay logins
 - [X35](bugs/X35-a-parents-block-left-its-sub-accounts-free.md) A parent's block left its sub-accounts free
@@ -1006,3 +1010,14 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [PC8](bugs/PC8-strict-clients-refused-the-certificates.md) Strict TLS clients refused the venue's certificates
 - [PC13](bugs/PC13-a-pasted-certificate-was-refused.md) A pasted certificate was refused, and other ordinary input was misread
 - [CN1 to CN9](bugs/CN1-the-console-misjudged-the-venue.md) The console misjudged the venue, and showed what it did not know
+- [PC1](bugs/PC1-the-web-showed-books-that-never-were.md) The web API showed books that never existed
+- [PC2](bugs/PC2-cancel-all-on-spot-took-stop-losses.md) `cancel-all` on spot cancelled stop-losses
+- [PC5](bugs/PC5-a-delisted-book-hid-the-live-one.md) A delisted book hid the live one from ccxt
+- [PC6](bugs/PC6-candles-were-empty-after-a-trade.md) Candles were empty although the book had traded
+- [PC11](bugs/PC11-the-position-stream-had-no-entry-price.md) The `position` stream had no `entryPrice`, and other small differences from Bybit
+- [PC12](bugs/PC12-ids-depended-on-the-locale.md) Ledger IDs depended on the server's locale
+- [KN7](bugs/KN7-one-key-displaced-the-memory-of-auths.md) One key displaced the memory of others' auths
+- [KN8](bugs/KN8-a-rewound-history-named-the-wrong-time.md) A rewound history named the wrong time
+- [KN9](bugs/KN9-ccxt-held-a-position-twice.md) ccxt held a position twice
+- [ST1](bugs/ST1-readers-kept-a-trader-from-cancelling.md) Readers kept a trader from cancelling
+- [ST2](bugs/ST2-a-makers-history-held-up-other-accounts.md) A market maker's `order/history` failed, and held up other accounts

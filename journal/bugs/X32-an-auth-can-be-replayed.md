@@ -13,6 +13,7 @@ Bybit's `auth` signs only its time of expiry.
 A server remembers which address first used each `auth`, and refuses it from any other with 10004. ccxt then signs afresh.
 
 It cannot refuse every second use. ccxt opens its two private sockets with the same bytes if it signs them in one millisecond, and the manual lets a program use one `auth` for several.
+We tried taking it once for each path, which would let those two through. Two stock clients with one key then shut each other out in 34 of 200 starts ([the experiment](../../experiments/single-use-auth/run.mjs)).
 Nor can the venue remember for all servers. It spends a signature only under a key's login for orders, which a key that only reads lacks. Any other would displace the server that is trading for it, and no stream could be opened without a leader.
 HTTPS is required beyond loopback, so a copy must come from the client's or the server's side of it.
 
@@ -22,4 +23,4 @@ HTTPS is required beyond loopback, so a copy must come from the client's or the 
 
 ## Cost
 
-A program with several addresses needs an `auth` for each. A server keeps up to 100,000 signatures for a minute.
+A program with several addresses needs an `auth` for each. A server keeps up to 1,024 signatures of each key for a minute ([KN7](KN7-one-key-displaced-the-memory-of-auths.md)).
