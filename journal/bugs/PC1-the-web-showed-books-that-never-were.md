@@ -18,7 +18,7 @@ A front end says on request when all that it has sent is whole, and `MarketDataC
 
 ## Test
 
-`ByRecordTest`, and `noBookIsShownInTheMiddleOfAnAmendment` in `testing/ccxt/bybit.test.js`.
+`ByRecordTest`, and `noBookIsShownInTheMiddleOfARecord` in `testing/ccxt/bybit.test.js`.
 
 ## Cost
 

@@ -106,19 +106,22 @@ async function aWrongTopicIsNamedAndSpoilsNoOther() {
   await eventually(() => assert.ok(stream.of(best).length > 1)); // Nothing has changed.
 }
 
-/** An amendment of the price takes the order off the book and puts it back, in two messages of the feed. */
-async function noBookIsShownInTheMiddleOfAnAmendment() {
-  await newSpot('MOVING', 651, trader);
-  const orderId = await place(trader, 'MOVING/USD', 'buy', 2, 10);
-  const [ask, stream, topic] = [await admittedSocket(trader), await listen('public/spot'), 'orderbook.1.MOVING-USD'];
-  await eventually(async () => assert.equal((await trader.fetchOrderBook('MOVING/USD')).bids.length, 1));
-  assert.ok((await stream.ask('subscribe', topic)).success);
-  for (let round = 0; round < 100; round++) {
-    const move = (_, step) => ask('order.amend', { category: 'spot', symbol: 'MOVING-USD', orderId, price: (9.7 + ((round + step) % 29) / 100).toFixed(2) });
-    await Promise.all(Array.from({ length: 100 }, move));
+/** One record cancels all these bids, in thousands of messages of the feed. */
+async function noBookIsShownInTheMiddleOfARecord() {
+  await newSpot('SWEPT', 651, trader);
+  const [ask, stream, topic] = [await admittedSocket(trader), await listen('public/spot'), 'orderbook.1.SWEPT-USD'];
+  const book = { category: 'spot', symbol: 'SWEPT-USD' };
+  await eventually(async () => assert.ok((await stream.ask('subscribe', topic)).success));
+  const sizes = () => stream.of(topic).map(({ data }) => Number(data.b[0]?.[1] ?? 0));
+  for (let round = 0; round < 4; round++) {
+    for (let sent = 0; sent < 5_000; sent += 500) {
+      await Promise.all(Array.from({ length: 500 }, () => ask('order.create', { ...book, side: 'Buy', orderType: 'Limit', qty: 1, price: 10 })));
+    }
+    await eventually(() => assert.ok(sizes().at(-1) > 0));
+    await patiently(() => trader.privatePostV5OrderCancelAll({ ...book, orderFilter: 'All' }));
+    await eventually(() => assert.equal(sizes().at(-1), 0));
   }
-  await eventually(() => assert.ok(new Set(stream.of(topic).map(({ data }) => data.u)).size > 1));
-  assert.deepEqual(stream.of(topic).filter(({ data }) => data.b.length !== 1), []);
+  assert.deepEqual(sizes().filter((size, index, all) => size > 0 && size < all[index - 1]), []);
 }
 
 async function aKeyCanBeCreatedOnceTheHighestSessionIsTaken() {
@@ -135,6 +138,6 @@ await play(
   aTopicMayNameItsCategory,
   aStopThatWouldTriggerHasTheCodeOfItsDirection,
   aWrongTopicIsNamedAndSpoilsNoOther,
-  noBookIsShownInTheMiddleOfAnAmendment,
+  noBookIsShownInTheMiddleOfARecord,
   aKeyCanBeCreatedOnceTheHighestSessionIsTaken,
 );
