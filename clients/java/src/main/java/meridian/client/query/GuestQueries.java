@@ -84,7 +84,7 @@ public final class GuestQueries extends AccountQueries implements AutoCloseable 
                 try {
                     return answer.get(REVIEW_NANOS, TimeUnit.NANOSECONDS);
                 } catch (TimeoutException stillWaiting) {
-                    continue;
+                    // Another connection may have become the one to use.
                 } catch (InterruptedException | ExecutionException e) {
                     Thread.currentThread().interrupt();
                 }
