@@ -76,7 +76,7 @@ final class Upstream implements Standing, AutoCloseable {
         this.log = log;
         this.recollection = recollection;
         this.table = new RelayTimelines(node, log);
-        this.lastVoters = new LastVoters(node.config().directory());
+        this.lastVoters = new LastVoters(node);
         this.isRoot = place.isRoot();
         this.sequencers = new Quorum(node, network);
         this.withinSite = feederOf(network, Stream.concat(place.upstream().stream(), place.others().stream()));
@@ -146,7 +146,7 @@ final class Upstream implements Standing, AutoCloseable {
             return null;
         }
         if (block != null) {
-            lastVoters.set(sequencers.voters());
+            lastVoters.set(sequencers.voters(), nowNanos);
             return block;
         }
         block = relays.blockAt(nextSequence, nowNanos);
@@ -156,7 +156,7 @@ final class Upstream implements Standing, AutoCloseable {
             return null;
         }
         if (block != null) {
-            lastVoters.set(relays.voters());
+            lastVoters.set(relays.voters(), nowNanos);
             passedOnNanos = relays.isSourceCurrent() ? nowNanos : passedOnNanos;
         }
         return block;
