@@ -37,3 +37,4 @@ The share now goes by the position's own tier, and not by the listed rate. The p
 ## What checks it
 
 The search for theft has a new promise, `KEEPS_INITIAL`, and seeds from 360,000 close positions to an accomplice. The older seeds met such a close in only 14 episodes of the short search, which was too few to count as an attack.
+A longer search of 7.2 million steps, on 72 seeds from 360,100, found nothing. It had 614 episodes in which a close spent more than the maintenance margin that it freed, and 552 with a liquidation beyond two fifths.
