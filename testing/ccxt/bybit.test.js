@@ -106,7 +106,7 @@ async function aWrongTopicIsNamedAndSpoilsNoOther() {
   await eventually(() => assert.ok(stream.of(best).length > 1)); // Nothing has changed.
 }
 
-/** One record cancels all these bids, in thousands of messages of the feed. */
+/** The server cancels 500 of these bids singly. One record then cancels all the others, in thousands of messages of the feed. */
 async function noBookIsShownInTheMiddleOfARecord() {
   await newSpot('SWEPT', 651, trader);
   const [ask, stream, topic] = [await admittedSocket(trader), await listen('public/spot'), 'orderbook.1.SWEPT-USD'];
@@ -114,14 +114,17 @@ async function noBookIsShownInTheMiddleOfARecord() {
   await eventually(async () => assert.ok((await stream.ask('subscribe', topic)).success));
   const sizes = () => stream.of(topic).map(({ data }) => Number(data.b[0]?.[1] ?? 0));
   for (let round = 0; round < 4; round++) {
+    const earlier = sizes().length;
     for (let sent = 0; sent < 5_000; sent += 500) {
       await Promise.all(Array.from({ length: 500 }, () => ask('order.create', { ...book, side: 'Buy', orderType: 'Limit', qty: 1, price: 10 })));
     }
     await eventually(() => assert.ok(sizes().at(-1) > 0));
     await patiently(() => trader.privatePostV5OrderCancelAll({ ...book, orderFilter: 'All' }));
     await eventually(() => assert.equal(sizes().at(-1), 0));
+    const shown = sizes().slice(earlier);
+    const most = Math.max(...shown);
+    assert.deepEqual(shown.slice(shown.indexOf(most)).filter((size) => size > 0 && size < most - 500), []);
   }
-  assert.deepEqual(sizes().filter((size, index, all) => size > 0 && size < all[index - 1]), []);
 }
 
 async function aKeyCanBeCreatedOnceTheHighestSessionIsTaken() {

@@ -4,7 +4,7 @@ import { newReader, newTrader, play } from './scenes.js';
 import { eventually, meridian, patiently } from './venue.js';
 
 await play(async function readersShareAConnection() {
-  const accounts = [701, 702, 703, 704, 705, 706];
+  const accounts = [661, 662, 663, 664, 665, 666];
   const readers = [];
   for (const account of accounts) {
     await newTrader(account);
