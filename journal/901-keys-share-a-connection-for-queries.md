@@ -18,7 +18,7 @@ Only the last was built. The others were judged by reasoning.
 
 Replicas checked the password with every query already, so only the front end changed. A password that comes with a query could have been a way around the limits on guessing. So the first query under each passes through the same check as a login, and an account still has at most 16 queries with the replicas.
 
-`GuestQuery` has the ID 239, the last that a front end of 0.5.0 refuses without hanging up. The web server then logs in for that one read.
+`GuestQuery` has the ID 239, the last that a front end of 0.5.0 refuses without hanging up. The web server then logs in for that one read. Later queries have the IDs from 900 to 999.
 
 A read still blocks a thread, since it can be several queries, and the product runs on Java 17. There are 128 threads for clients' reads, and as many for those that orders and cancels need. An account has four of each at a time, and a key one.
 That bounds what an order's read finds ahead of it at the replica to a quarter of a second.

@@ -34,6 +34,10 @@ public final class ClientQueries implements Asker {
 
     private static final long ANY_AGE = -1;
 
+    // The IDs up to 239 are all taken, so these are kept for the queries of later releases.
+    private static final int FIRST_LATER_QUERY = 900;
+    private static final int LAST_LATER_QUERY = 999;
+
     /** The session whose queries these are. */
     interface Asking {
         LoginClaim claim();
@@ -91,7 +95,10 @@ public final class ClientQueries implements Asker {
 
     /** Returns false to be given the same request again later. */
     public boolean ask(int templateId, DirectBuffer request, long nowNanos) throws MalformedPacketException {
-        if (templateId < AccountQueryDecoder.TEMPLATE_ID || templateId >= QueryAnsweredDecoder.TEMPLATE_ID) {
+        boolean isQuery =
+                (templateId >= AccountQueryDecoder.TEMPLATE_ID && templateId < QueryAnsweredDecoder.TEMPLATE_ID)
+                        || (templateId >= FIRST_LATER_QUERY && templateId <= LAST_LATER_QUERY);
+        if (!isQuery) {
             throw new MalformedPacketException("this port does not take such a request");
         }
         // Every query begins with the fields of this one.

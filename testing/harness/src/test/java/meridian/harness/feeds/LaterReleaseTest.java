@@ -35,7 +35,7 @@ import org.junit.jupiter.api.Test;
 /** What front ends and replicas make of questions that only a later release knows. They meet those in every roll. */
 class LaterReleaseTest {
     private static final int LATER_TOPIC = 99;
-    private static final int LATER_QUERY = 239;
+    private static final int LATER_QUERY = 900;
     private static final int QUERY_ID = 77;
     private static final int PACKET_HEADER_BYTES = 3;
 
