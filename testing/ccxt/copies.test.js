@@ -38,7 +38,7 @@ async function soIsOneWhoseSymbolHasBeenListedSince() {
 }
 
 async function aRateLimitIsADefiniteAnswerToANamedOrder() {
-  const slow = await ready(JSON.parse(await meridian('api-key create 2860 --trade --orders-per-second 1 --json')), url);
+  const slow = await ready(JSON.parse(await meridian('api-key create 2860 --trade --orders-per-second 1 --burst 5 --json')), url);
   const ask = await admittedSocket(slow);
   const orders = Array.from({ length: 30 }, (unused, count) => bid(`quick-${count}`));
   const answers = await Promise.all(orders.map((order) => ask('order.create', order)));

@@ -19,9 +19,16 @@ import meridian.core.store.Tournament;
  */
 final class TagPages extends PackedTable {
     enum Kind {
-        UNTRADED,
-        TRADED,
-        MOVES
+        UNTRADED(0),
+        TRADED(1),
+        MOVES(2);
+
+        /** Stored keys have it. */
+        private final int code;
+
+        Kind(int code) {
+            this.code = code;
+        }
     }
 
     /** Whoever knows the addresses of a page's words. */
@@ -81,7 +88,7 @@ final class TagPages extends PackedTable {
 
     /** Returns the address of so many new words, which are 0. Any other address may have changed. */
     int reserve(int session, Kind kind, int words) {
-        int series = (session << KIND_BITS) | kind.ordinal();
+        int series = (session << KIND_BITS) | kind.code;
         int row = openBySeries.getInt(series);
         if (row != NONE && get(checkUnlessTrusting(row), USED) + words > WORDS) {
             close(row);
@@ -225,7 +232,7 @@ final class TagPages extends PackedTable {
     }
 
     private boolean isOf(int row, Kind kind) {
-        return (key(row) & ((1 << KIND_BITS) - 1)) == kind.ordinal();
+        return (key(row) & ((1 << KIND_BITS) - 1)) == kind.code;
     }
 
     private boolean isOpen(int row) {

@@ -110,8 +110,6 @@ final class Sessions implements MessageHandler {
         } else {
             if (connection.resumesAnEarlierTimeline()) {
                 session.expectResendsOfAnEarlierTimeline(loggedIn.time(), attempt.receivedNanos());
-            } else if (attempt.firstResponse() > 1) {
-                session.expectResends();
             }
             cursor.onLive(number, message, offset, length);
             started.add(new Started(attempt, login.standing(), session, number, login.missed()));

@@ -217,9 +217,9 @@ class TimelineTest {
     }
 
     @Test
-    void anOrderWithoutADeadlineIsNotGivenANewOneWhenItIsResent() {
+    void anOrderWithoutADeadlineDoesNotOutliveItsTimeline() {
         BareClient first = resume("", 0);
-        venue.runMillis(5_000);
+        outage(8_000, 0);
         BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);
 
         second.request(Messages.order(1));

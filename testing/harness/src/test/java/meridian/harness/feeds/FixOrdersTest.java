@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -172,9 +173,11 @@ class FixOrdersTest {
                 "38=9000",
                 3);
         try (StockTrader alice = stock(newTrader())) {
+            AtomicInteger names = new AtomicInteger();
             reasons.forEach((field, reason) -> {
-                alice.send("35=D|11=a" + BUY + "|" + field);
-                alice.expect("11=a|150=8|39=8|37=NONE|103=" + reason);
+                String name = "11=" + names.incrementAndGet();
+                alice.send("35=D|" + name + BUY + "|" + field);
+                alice.expect(name + "|150=8|39=8|37=NONE|103=" + reason);
             });
             alice.send("35=D|11=a" + BUY + "|18=6|44=3002");
             alice.send("35=D|11=" + "a".repeat(37) + BUY);
@@ -197,7 +200,7 @@ class FixOrdersTest {
                     "1102=3100",
                     "1138=0.1",
                     "126=" + time(60))) {
-                alice.send("35=D|34=" + ++number + "|11=a" + BUY + "|" + field);
+                alice.send("35=D|34=" + ++number + "|11=" + number + BUY + "|" + field);
                 assertThat(nextReport(alice)).as(field).containsAllEntriesOf(TradersEngine.parse("150=8|103=11"));
             }
             alice.send("35=D|34=" + ++number + "|11=a" + BUY + "|211=0.0|63=0|423=2|21=1|5000=own");
