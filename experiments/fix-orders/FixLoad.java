@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -87,7 +88,7 @@ public final class FixLoad {
                 waits[waits.length / 2] / 1e6, waits[waits.length / 100 * 99] / 1e6, waits[waits.length - 1] / 1e6, ANSWERS);
     }
 
-    private void request(int id, Random random) throws IOException {
+    private synchronized void request(int id, Random random) throws IOException {
         char type = "DGF".charAt(sent++ % 3);
         begin(type).text(11, RUN + id).text(55, "ETH-USD").character(54, '1');
         if (type != 'D') {
@@ -98,6 +99,20 @@ public final class FixLoad {
         }
         lastSent = id;
         send(writer);
+    }
+
+    /** On another thread, since a write may wait for the venue, which may be waiting for this one to read. */
+    private void answer(String testRequestId) {
+        CompletableFuture.runAsync(() -> {
+            synchronized (this) {
+                try {
+                    send(begin('0').text(112, testRequestId));
+                    out.flush();
+                } catch (IOException e) {
+                    ANSWERS.merge(e.toString(), 1, Integer::sum);
+                }
+            }
+        });
     }
 
     private FixWriter begin(char type) {
@@ -122,8 +137,11 @@ public final class FixLoad {
 
     private void onMessage(FixMessage message) {
         loggedOn.countDown();
+        if (message.type() == '1') {
+            answer(message.text(112));
+        }
         ANSWERS.merge(message.type() + (message.has(150) ? "/" + message.text(150) : "") + (message.has(58) ? " " + message.text(58) : ""), 1, Integer::sum);
-        if (message.has(11)) {
+        if (message.has(11) && !message.flag(97)) {
             int id = Integer.parseInt(message.text(11).substring(RUN.length()));
             if (id <= lastAnswered) {
                 throw new IllegalStateException("request " + id + " was answered after " + lastAnswered);

@@ -1,6 +1,6 @@
 # BC1: A Logon that is held up in the network still resets its session
 
-Status: partly fixed.
+Status: fixed, from cluster version 6.
 
 Found by: the outside test of the core's mends.
 
@@ -31,7 +31,7 @@ An engine whose clock is set back to before its last Logon has its first request
 
 Two abandoned Logons that do not reset can still end a connection if they are held up equally long. Its engine resumes, and loses nothing.
 
-## Still open
+## The last case
 
-A reset is doubted only by its SendingTime. So an abandoned one passes if the clock was also set back, to before that time, between it and the next Logon. `LateLogonTest.norDoesOneFromBeforeAClockWasSetBack` is expected to fail.
-Testing every reset would mend that, but would change what every engine that resets is sent.
+A reset was doubted only by its SendingTime. So an abandoned one passed if the clock was also set back, to before that time, between it and the next Logon.
+From cluster version 6 every reset but a session's first Logon is tested, and `LateLogonTest.norDoesOneFromBeforeAClockWasSetBack` passes. Each engine that resets now gets the TestRequest, and its first requests wait for one more round of the sequence. No reset loses a report any more: see [journal 890](../890-fix-delivery-by-receipts.md).

@@ -17,7 +17,7 @@ A link held all that an engine sent for 4 s, from its Logon on. Its orders execu
 A Logon that is about right by the front end's wall clock is held against that clock, so its delay counts as a delay. Any other Logon says nothing. The venue then sends a TestRequest at once, and meanwhile uses the fact that the engine's first message was sent after the Logon's answer. No request is held back.
 An answer that is stamped in whole seconds counts from the middle of its second.
 
-A TestRequest after every Logon would trust no wall clock at all, but programs that never answer one would have stopped working. So one case remains: an engine whose clock is ahead by about as much as its link is slow gains that much.
+A TestRequest after every Logon would trust no wall clock at all, but programs that never answer one would have stopped working. So one case remained: an engine whose clock is ahead by about as much as its link is slow gained that much. That became [KN4](KN4-a-fast-clock-let-late-fix-orders-execute.md).
 
 ## Test
 

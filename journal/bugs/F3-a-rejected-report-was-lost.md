@@ -1,6 +1,6 @@
 # F3: A report that a firm's engine rejected was lost, and the venue said nothing
 
-Status: partly fixed. A report is not repeated if its front end dies just then. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) says what a whole fix would cost.
+Status: fixed, from cluster version 6, by [receipts](#the-whole-fix).
 
 Found by: a model's review of market data, queries and drop copy, at c2afe8e.
 
@@ -80,8 +80,13 @@ The argument above stands, so the venue no longer has to know what an engine too
 
 ## Test
 
-`ReportRecoveryTest.aRejectThatIsLostWithItsFrontEndLeavesAHoleThatTheFirmSeesAndFills` shows the recovery. `aRejectThatIsLostWithItsFrontEndStillEarnsARepeat` is expected to fail, for the reason above. A trader has no recovery session, and must ask for the status of its orders. `StockEnginesTest.whenItFetchesThemByTheirNumbers` fetches with both QuickFIX engines.
+`ReportRecoveryTest.aRejectThatIsLostWithItsFrontEndLeavesAHoleThatTheFirmSeesAndFills` shows the recovery. A trader has no recovery session, and must ask for the status of its orders. `StockEnginesTest.whenItFetchesThemByTheirNumbers` fetches with both QuickFIX engines.
 
 ## Cost
 
 A firm must drop duplicates by ID and watch its report numbers, which [the guarantees](../../docs/guarantees.md) state as a limit.
+
+## The whole fix
+
+The venue now chooses the duplicate. When an engine passes over numbers that the venue has not seen, every report since its last receipt is repeated, for traders too. [Journal 890](../890-fix-delivery-by-receipts.md) has the design and what is left.
+`ReceiptsTest.aRejectThatIsLostWithItsFrontEndStillEarnsARepeat` and the five cases after it test that. They replace the test that was expected to fail, which wanted the rejected report alone to be repeated, with no receipt for the others.

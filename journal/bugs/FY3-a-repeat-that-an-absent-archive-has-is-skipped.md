@@ -1,6 +1,6 @@
 # FY3: A repeat that only an absent archive has is gap-filled
 
-Status: open. No fix has been tried.
+Status: fixed, from cluster version 6.
 
 Found by: a review of resends, as a lead.
 
@@ -15,8 +15,10 @@ Within the retention period that takes two faults, since the first archive must 
 
 ## Fix
 
-Waiting in every such case would leave a quiet firm without drop copy while one node is down, which was FD2. An exact fix needs a new cluster version, in which the core keeps each session's last repeat and names it in the answer to a Logon.
+Waiting in every such case would leave a quiet firm without drop copy while one node is down, which was FD2. So the core keeps each session's last repeat, and names it in the answer to a Logon. A resend that begins at or before that waits for an absent archive.
+
+Counting a repeat as a report in `sinceLastReport` was tried first, since it needs no state. It stopped engines, and even the library, at a repeat that had simply expired.
 
 ## Test
 
-`DropCopyTest.andSoIsARepeat` is expected to fail.
+`DropCopyTest.andSoIsARepeat`, which was expected to fail.

@@ -1,6 +1,6 @@
 # TC4: Recovery went on across lost history
 
-Status: partly fixed. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows why no whole fix can exist.
+Status: fixed for the library, and for every program that names its last report or has a name of its own.
 
 Found by: the second outside test of the clients, at 24bad843.
 
@@ -20,13 +20,18 @@ At first the notice belonged to the session. So the session's engine, or the ope
 
 A program that first comes long after the loss would void reports that it can no longer fetch. So once any program has been told, the notice ends with the retention period.
 
-## Still open
+## Programs with one name
 
-Two programs with the same session and the same SenderCompID send the same bytes, so they share one notice. Two `ReportClient`s that are given no name are such a pair. Telling every connection instead would have each program void and fetch everything again at each Logon, for days.
+Two programs with the same session and the same SenderCompID sent the same bytes, so they shared one notice. Two `ReportClient`s that were given no name were such a pair.
+
+A request can now name the report before its first by ID. The front end reads that report (`LossCheck`), so the answer is exact and needs no memory of who asks. `ReportClient` names the last report that it has had, and `fetchAfter` takes one from an earlier run.
+The library's default name, which is the session's ID, is no longer remembered beyond a connection.
+
+Two programs that are given one name against the manual, and name no report, still share a notice, and [journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows that no venue can tell them apart. Demanding the ID would stop every program that follows the manual of 0.5.0. Telling every connection would have those void and fetch everything again at each Logon, for days.
 
 ## Test
 
-`ReportRecoveryTest.aFirmCannotGoOnFromBeyondALossUntilItHasFetchedFromThere` and `eachProgramThatSharesASessionIsToldOfALoss`. `andSoIsEachThatSharesItsSenderCompId` is expected to fail.
+`ReportRecoveryTest.aFirmCannotGoOnFromBeyondALossUntilItHasFetchedFromThere` and `eachProgramThatSharesASessionIsToldOfALoss`. For one name there are `andSoIsEachThatSharesItsSenderCompId`, `oneThatNamesItsLastReportIsToldOfALossWhateverOthersOfItsNameHaveDone` and `andOfNoneIfThatReportStands`.
 
 The finder's script now stops earlier, since its trader is told of the loss too. With that trader logging on again, the firm got the rejection on real processes, even after the operator had fetched from that number.
 

@@ -45,7 +45,8 @@ def numbered(record: Record, session: int) -> list[Message]:
     for entry in (entry for entry in record.entries["fix report"] if entry["who"] == session):
         report = {tag: value for tag, value in entry["message"].items() if tag not in DIFFERING_IN_A_RESEND}
         if (number := int(report["198"])) <= len(reports):
-            record.expect(report == reports[number - 1], "retracted", report, "was", reports[number - 1])
+            repeat = {"34": report["34"], "97": "Y"} if "97" in report else {}  # It comes under a new number.
+            record.expect(report == reports[number - 1] | repeat, "retracted", report, "was", reports[number - 1])
         else:
             record.expect(number == len(reports) + 1, "gap", record.where(entry["at"]), report)
             reports.append(report)

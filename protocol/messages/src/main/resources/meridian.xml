@@ -710,6 +710,8 @@
     <field name="token" id="2" type="int64"/>
     <field name="logon" id="3" type="int64" sinceVersion="3"/>
     <field name="received" id="4" type="int64" sinceVersion="3"/>
+    <field name="confirmed" id="5" type="int64" sinceVersion="6"/>
+    <field name="furtherRepeats" id="6" type="uint8" sinceVersion="6"/>
   </sbe:message>
   <!-- These two begin as a ReserveClearingNumber does. -->
   <sbe:message name="ClearingLogon" id="75" sinceVersion="3">
@@ -733,6 +735,7 @@
     <field name="heardOfLoss" id="6" type="Flag" sinceVersion="5"/>
     <field name="program" id="7" type="int32" sinceVersion="5"/>
     <field name="engineTime" id="8" type="int64" sinceVersion="5"/>
+    <field name="clockLoss" id="9" type="int32" sinceVersion="6"/>
   </sbe:message>
   <sbe:message name="NodeAction" id="67">
     <field name="requestedAt" id="1" type="int64"/>
@@ -1092,6 +1095,10 @@
     <field name="bar" id="12" type="LogonBar" sinceVersion="5"/>
     <field name="setBack" id="13" type="int64" sinceVersion="5"/>
     <field name="setBackBefore" id="14" type="int64" sinceVersion="5"/>
+    <field name="firstUnconfirmed" id="15" type="int64" sinceVersion="6"/>
+    <field name="resetAt" id="16" type="int64" sinceVersion="6"/>
+    <field name="lastRepeat" id="17" type="int64" sinceVersion="6"/>
+    <field name="numbersFell" id="18" type="Flag" sinceVersion="6"/>
   </sbe:message>
   <!-- In the stream of a trader's FIX session. It has all that its FIX message needs, so any front end can send that again. -->
   <sbe:message name="FixOrderReport" id="187" sinceVersion="4">

@@ -14,6 +14,7 @@
 #include <cstdlib>
 #include <iostream>
 #include <mutex>
+#include <set>
 #include <thread>
 
 struct ClearingFirm : FIX::NullApplication {
@@ -21,6 +22,7 @@ struct ClearingFirm : FIX::NullApplication {
   std::string password;
   std::atomic<int> stallMillis{0};
   std::atomic<bool> refusing{false};
+  std::set<std::string> taken;
 
   void onLogon(const FIX::SessionID&) override { std::cout << "logon" << std::endl; }
 
@@ -45,7 +47,13 @@ struct ClearingFirm : FIX::NullApplication {
       std::cout << "text " << report.getField(FIX::FIELD::Text) << std::endl;
       return;
     }
-    if (report.getHeader().getField(FIX::FIELD::MsgType) == FIX::MsgType_CollateralReport) {
+    bool isChange = report.getHeader().getField(FIX::FIELD::MsgType) == FIX::MsgType_CollateralReport;
+    std::string id = report.getField(isChange ? FIX::FIELD::CollRptID : FIX::FIELD::ExecID);
+    if (report.getHeader().isSetField(FIX::FIELD::PossResend) && taken.count(id)) {
+      return;  // As every firm must. A second copy without that flag is printed, and fails its test.
+    }
+    if (isChange) {
+      taken.insert(id);
       std::cout << "change " << report.getField(FIX::FIELD::Text) << " " << report.getField(FIX::FIELD::Quantity) << " "
                 << report.getField(FIX::FIELD::Symbol) << std::endl;
       std::cout << "report " << report.getField(FIX::FIELD::SecondaryOrderID) << std::endl;
@@ -55,6 +63,7 @@ struct ClearingFirm : FIX::NullApplication {
       std::cout << "refused" << std::endl;
       throw FIX::UnsupportedMessageType();
     }
+    taken.insert(id);
     std::cout << "report " << report.getField(FIX::FIELD::SecondaryOrderID) << std::endl;
     std::cout << "execId " << report.getField(FIX::FIELD::ExecID) << std::endl;
     std::this_thread::sleep_for(std::chrono::milliseconds(stallMillis.exchange(0)));

@@ -110,7 +110,10 @@ final class NodeRecords {
                     GenesisDecoder.retentionSecondsEncodingOffset(), GenesisDecoder.clusterVersionEncodingOffset());
             input.zeroIfAbsent(GenesisDecoder.clusterVersionEncodingOffset(), GenesisDecoder.BLOCK_LENGTH);
             admin.control().onGenesis(genesis);
-        } else if (input.isWhole(ReserveClearingNumberDecoder.TEMPLATE_ID, ReserveClearingNumberDecoder.BLOCK_LENGTH)) {
+        } else if (input.isWhole(
+                ReserveClearingNumberDecoder.TEMPLATE_ID, ReserveClearingNumberDecoder.confirmedEncodingOffset())) {
+            input.zeroIfAbsent(
+                    ReserveClearingNumberDecoder.confirmedEncodingOffset(), ReserveClearingNumberDecoder.BLOCK_LENGTH);
             admin.firms().onReserveNumber(reserve);
         } else if (input.isWhole(ClearingLogonDecoder.TEMPLATE_ID, ClearingLogonDecoder.resetsEncodingOffset())) {
             input.zeroIfAbsent(
@@ -118,7 +121,9 @@ final class NodeRecords {
             input.zeroIfAbsent(ClearingLogonDecoder.firstUnseenEncodingOffset(), ClearingLogonDecoder.BLOCK_LENGTH);
             admin.firms().onLogon(clearingLogon);
         } else if (input.isWhole(ClearingResumeDecoder.TEMPLATE_ID, ClearingResumeDecoder.toldOfLossEncodingOffset())) {
-            input.zeroIfAbsent(ClearingResumeDecoder.toldOfLossEncodingOffset(), ClearingResumeDecoder.BLOCK_LENGTH);
+            input.zeroIfAbsent(
+                    ClearingResumeDecoder.toldOfLossEncodingOffset(), ClearingResumeDecoder.clockLossEncodingOffset());
+            input.zeroIfAbsent(ClearingResumeDecoder.clockLossEncodingOffset(), ClearingResumeDecoder.BLOCK_LENGTH);
             admin.firms().onResume(clearingResume);
         } else if (!input.isWhole(NodeActionDecoder.TEMPLATE_ID, NodeActionDecoder.BLOCK_LENGTH)
                 && !input.isWhole(RejectionVoteDecoder.TEMPLATE_ID, RejectionVoteDecoder.BLOCK_LENGTH)) {

@@ -267,7 +267,7 @@ class FixRequestsTest {
         logOn(2, Flag.No);
         hears("logon No: received 2, origin 0");
         logOn(1, Flag.Yes);
-        hears("logon Yes: received 0, origin 4");
+        hears("logon Yes: received 0, origin 0"); // Before the report, which has no receipt.
     }
 
     @Test
@@ -300,7 +300,7 @@ class FixRequestsTest {
         buy("b", 5, 98);
         hears("Accepted b/: 0 filled and 5 open of 5, refusal 0");
         reset(logon + 1, mark);
-        hears("logon Yes: received 0, origin 5");
+        hears("reserved -2", "logon Yes: received 0, origin 0");
     }
 
     @Test
@@ -319,7 +319,7 @@ class FixRequestsTest {
         long mark = PasswordMark.of(exchange.core.session(alice.session()).credential());
         send.startTimeline(7, TimelineCause.ColdStart);
         reset(Long.MAX_VALUE, mark);
-        hears("logon Yes: received 0, origin 1");
+        hears("reserved 0", "logon Yes: received 0, origin 1");
 
         send.startTimeline(8, TimelineCause.Restored);
         for (int timeline = 9; timeline <= 10; timeline++) {
@@ -333,7 +333,7 @@ class FixRequestsTest {
         send.service(Sender.NODE);
 
         reset(Long.MAX_VALUE, mark);
-        hears("logon Yes: received 0, origin 6", "reserved 0", "reserved 0");
+        hears("reserved 0", "logon Yes: received 0, origin 7", "reserved 0", "reserved 0");
     }
 
     @Test
@@ -358,6 +358,7 @@ class FixRequestsTest {
                 .msgSeqNum(1)
                 .senderCompId("OTHER")
                 .resets(Flag.Yes)
+                .tested(Flag.Yes)
                 .firstUnseen(firstUnseen)
                 .passwordMark(passwordMark);
         send.service(Sender.NODE);

@@ -9,12 +9,15 @@ import meridian.client.connection.ConnectionListener;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.protocol.ClearingStream;
+import meridian.protocol.Envelope;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixMessage;
 import meridian.protocol.fix.FixWriter;
 import meridian.protocol.fix.ReportRequest;
 import meridian.protocol.fix.Tag;
+import meridian.protocol.sbe.MessageHeaderDecoder;
 import org.agrona.DirectBuffer;
+import org.agrona.ExpandableArrayBuffer;
 
 /**
  * Fetches a clearing firm's reports by their report numbers. It may use any of the firm's sessions, and does not disturb that
@@ -50,6 +53,12 @@ public final class ReportClient extends FixInitiator {
     private final ClientNetwork network;
     private final Trouble trouble;
     private final ReportReader reports = new ReportReader();
+    private final MessageHeaderDecoder header = new MessageHeaderDecoder();
+
+    /** The report that the caller has had last. A request for the next one names it. */
+    private final ExpandableArrayBuffer held = new ExpandableArrayBuffer();
+
+    private long heldNumber;
 
     /** Null between calls. */
     private Receiver receiver;
@@ -106,6 +115,15 @@ public final class ReportClient extends FixInitiator {
         return ask(first, ABSENT, to);
     }
 
+    /**
+     * Fetches all that follow a report which the caller holds, and returns the highest number. The venue checks that report, so the call
+     * throws exactly if history that the caller has is lost, whoever else uses the session.
+     */
+    public long fetchAfter(DirectBuffer heldReport, int offset, Receiver to) {
+        hold(heldReport, offset);
+        return fetchFrom(ClearingStream.reportNumber(heldReport, offset) + 1, to);
+    }
+
     public void fetch(long first, long through, Receiver to) {
         checkRange(first, through);
         ask(first, through, to);
@@ -140,8 +158,18 @@ public final class ReportClient extends FixInitiator {
             moveOn("it has sent another report than number " + next);
             return;
         }
+        hold(report, 0);
         receiver.onReport(next++, report, 0, report.capacity());
         progressAtNanos = clock.nanoTime();
+    }
+
+    private void hold(DirectBuffer report, int offset) {
+        held.putBytes(
+                0,
+                report,
+                offset,
+                Envelope.HEADER_BYTES + header.wrap(report, offset).blockLength());
+        heldNumber = ClearingStream.reportNumber(report, offset);
     }
 
     private long ask(long first, long through, Receiver to) {
@@ -190,7 +218,8 @@ public final class ReportClient extends FixInitiator {
         if (connected() && !answered) {
             String id = Long.toString(++requestId);
             boolean hasAll = last != ABSENT && next > last;
-            send(new ReportRequest(id, hasAll ? ABSENT : next, hasAll ? ABSENT : last)
+            String heldId = !hasAll && heldNumber > 0 && next == heldNumber + 1 ? ReportRequest.idOf(held, 0) : "";
+            send(new ReportRequest(id, hasAll ? ABSENT : next, hasAll ? ABSENT : last, heldId)
                     .write(begin(Fix.REPORT_REQUEST)));
         }
     }

@@ -233,7 +233,8 @@ public final class InputRights implements LinkHandler {
 
     /** Returns false if it is too short. One without a good ticket is made void, like such a login. */
     private boolean checkReservation(NodeConfig writer, int input) {
-        if (Batch.payloadBytes(copy, input) < Envelope.HEADER_BYTES + ReserveClearingNumberDecoder.BLOCK_LENGTH) {
+        if (Batch.payloadBytes(copy, input)
+                < Envelope.HEADER_BYTES + ReserveClearingNumberDecoder.confirmedEncodingOffset()) {
             return false;
         }
         int field = input

@@ -31,6 +31,7 @@ public final class ClearingFirms {
 
     private final State state;
     private final ClearingReports reports;
+    private final FixDelivery delivery;
     private final Session opened;
     private final ClearingSession session;
     private final ClearingSession firm;
@@ -40,6 +41,7 @@ public final class ClearingFirms {
     public ClearingFirms(State state, ClearingReports reports) {
         this.state = state;
         this.reports = reports;
+        delivery = new FixDelivery(state, reports);
         opened = new Session(state.sessions);
         session = new ClearingSession(state.clearingSessions);
         firm = new ClearingSession(state.clearingSessions);
@@ -106,17 +108,17 @@ public final class ClearingFirms {
         boolean accepted = (bar == LogonBar.None || repeatsNotice || (bar == LogonBar.HistoryLost && !resets))
                 && isValid(compId)
                 && (resets || (isInTurn && (fixed[0] == 0 || Arrays.equals(fixed, compId))));
+        boolean numbersFell =
+                accepted && !resets && session.logon() != 0 && logon.msgSeqNum() <= Math.max(1, session.received());
         if (accepted) {
+            delivery.onLogon(session);
             if (isTraders || logon.fixesCompId() == Flag.Yes) {
                 session.setSenderCompId(compId);
             }
             if (resets) {
                 session.setReceived(0);
                 session.setResumeLimit(0, 0);
-                state.fixOrigins.put(session.id(), nextNumber() - 1);
-                if (logon.tested() == Flag.Yes) {
-                    reports.numberReserved(session, 0); // The test has used this MsgSeqNum and the answer's.
-                }
+                delivery.onReset(session, logon.tested() == Flag.Yes);
             }
             if (session.resumeLimit() != 0 || (repeatsNotice && !resets)) {
                 reports.numberReserved(session, 0); // The gap makes an engine say which number it expects.
@@ -132,7 +134,7 @@ public final class ClearingFirms {
                     logon.msgSeqNum(),
                     session.received());
         }
-        reports.logonAnswered(session, logon.token(), accepted, bar);
+        reports.logonAnswered(session, logon.token(), accepted, bar, numbersFell);
         if (accepted && resets && repeatsNotice) {
             leaveRoomForNotice();
         }
@@ -163,11 +165,15 @@ public final class ClearingFirms {
         return state.fixOrigins.wasToldOfLoss(session.id()) ? LogonBar.LossUnconfirmed : LogonBar.HistoryLost;
     }
 
-    /** A reset loses unread reports. So one that may be older than the last Logon waits until its engine has shown that it is still there. */
+    /**
+     * A reset ends the numbers of the Logon before it. So one that may be the older waits until its engine has shown that it is still there.
+     * SendingTime cannot rule that out, since the clock may have been set back in between.
+     */
     private boolean needsTest(ClearingLogonDecoder reset) {
-        return reset.tested() != Flag.Yes
-                && reset.sendingTime() > 0
-                && reset.sendingTime() <= state.fixOrigins.logonSentMillis(session.id());
+        boolean mayBeOlder = state.version.active() >= 6
+                ? session.logon() != 0
+                : reset.sendingTime() > 0 && reset.sendingTime() <= state.fixOrigins.logonSentMillis(session.id());
+        return mayBeOlder && reset.tested() != Flag.Yes;
     }
 
     /**
@@ -197,7 +203,14 @@ public final class ClearingFirms {
         if (hasSession && reservation.received() > floor) {
             session.setReceived(reservation.received());
         }
-        if (hasSession || reservation.token() < 0) {
+        if (hasSession) {
+            delivery.onReceipt(session, reservation.confirmed());
+        }
+        if (reservation.token() < 0) {
+            for (int later = 0; later <= reservation.furtherRepeats(); later++) {
+                delivery.repeat(session, reservation.token() - later);
+            }
+        } else if (hasSession && (reservation.token() > 0 || reservation.confirmed() <= 0)) {
             reports.numberReserved(session, reservation.token());
         }
     }
@@ -208,7 +221,7 @@ public final class ClearingFirms {
         }
         if (resume.engineTime() > 0) {
             if (resume.expected() == session.logon()) {
-                state.fixOrigins.lowerLag(session.id(), millisSince(resume.engineTime()));
+                state.fixOrigins.correctLag(session.id(), millisSince(resume.engineTime()), resume.clockLoss());
             }
         } else if (resume.toldOfLoss() == Flag.Yes) {
             onToldOfLoss(resume.program());

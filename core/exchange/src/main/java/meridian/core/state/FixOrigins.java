@@ -77,10 +77,14 @@ public final class FixOrigins extends DenseTable {
         write(session, OVERTAKEN_LAG, 0);
     }
 
-    /** The time that a Logon took is no part of its clock's error, and would hide a later step. */
-    public void lowerLag(int session, long lagMillis) {
+    /**
+     * The time that a Logon took is no part of its clock's error, and would hide a later step. Nor is the time that this record took, so
+     * the lag rises by no more than the front end has seen the clock lose.
+     */
+    public void correctLag(int session, long seemingMillis, int lossMillis) {
         long lastLag = read(session, LOGON_LAG);
-        if (logonSentMillis(session) > 0 && lagMillis < lastLag) {
+        long lagMillis = Math.min(seemingMillis, lastLag + Math.max(0, lossMillis));
+        if (logonSentMillis(session) > 0 && lagMillis != lastLag) {
             write(session, LOGON_LAG, lagMillis);
             if (setBackBefore(session) != 0) {
                 setBack(session, setBackMillis(session) + lagMillis - lastLag, setBackBefore(session));

@@ -38,6 +38,8 @@ public final class Footprint extends DenseTable {
     private static final long MORE_ACCOUNT_ID_BYTES = 32;
     /** From version 5: its rows for FIX, its horizon of nonces and its newest request end. */
     private static final long MORE_SESSION_ID_BYTES = 352;
+    /** From version 6: its row of receipts. */
+    private static final long RECEIPT_BYTES = 64;
 
     private static final long SLAB_BYTES = 131_072;
     /** For the tables that are only begun. Each asset and each perpetual adds one. */
@@ -278,7 +280,8 @@ public final class Footprint extends DenseTable {
     private long bytesOfIds(int accounts, int sessions) {
         return ACCOUNT_ID_BYTES * accounts
                 + SESSION_ID_BYTES * sessions
-                + (activeVersion >= 5 ? moreBytesOfIds(accounts, sessions) : 0);
+                + (activeVersion >= 5 ? moreBytesOfIds(accounts, sessions) : 0)
+                + (activeVersion >= 6 ? RECEIPT_BYTES * sessions : 0);
     }
 
     private static long moreBytesOfIds(int accounts, int sessions) {

@@ -158,6 +158,11 @@ public final class Logins extends DenseTable {
             return get(REPORTS);
         }
 
+        /** The number of the session's last report, or 0. */
+        public long lastReportAt() {
+            return get(REPORTS) - get(SINCE_LAST_REPORT);
+        }
+
         /** Returns how many numbers before the next have gone to session messages since the last report, and counts the next. */
         public long countSinceLastReport(boolean nextIsReport) {
             long count = get(SINCE_LAST_REPORT);

@@ -31,6 +31,7 @@ public final class State {
     public final Logins logins = store.add(new Logins(store));
     public final ClearingSessions clearingSessions = store.add(new ClearingSessions(store));
     public final FixOrigins fixOrigins = store.add(new FixOrigins(store, passing));
+    public final FixReceipts fixReceipts = store.add(new FixReceipts(store, passing));
     public final RecoveryNotices recoveryNotices = store.add(new RecoveryNotices(this));
     public final Listeners listeners = new Listeners(accounts, sessions, logins);
     public final StreamEnds responseEnds = store.add(StreamEnds.named("responseEnds", store, timelines));

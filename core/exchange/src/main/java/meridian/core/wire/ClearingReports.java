@@ -5,6 +5,7 @@ import static meridian.core.wire.Transcript.head;
 import meridian.core.state.Account;
 import meridian.core.state.ClearingSession;
 import meridian.core.state.FixOrigins;
+import meridian.core.state.FixReceipts;
 import meridian.core.state.Logins;
 import meridian.core.state.Order;
 import meridian.core.state.State;
@@ -29,6 +30,7 @@ public final class ClearingReports {
     private final Logins.ClearingCounts counts;
     private final Timelines timelines;
     private final FixOrigins origins;
+    private final FixReceipts receipts;
     private final Tags tags;
     private final Tag tag = new Tag();
     private final ClearingSession recipient;
@@ -44,6 +46,7 @@ public final class ClearingReports {
         counts = new Logins.ClearingCounts(state.logins);
         timelines = state.timelines;
         origins = state.fixOrigins;
+        receipts = state.fixReceipts;
         tags = state.tags;
         recipient = new ClearingSession(state.clearingSessions);
         balanceChanged = outlets.open(
@@ -98,7 +101,8 @@ public final class ClearingReports {
         reserved.send(session.id(), counts.nextNumber());
     }
 
-    public void logonAnswered(ClearingSession session, long token, boolean accepted, LogonBar bar) {
+    public void logonAnswered(
+            ClearingSession session, long token, boolean accepted, LogonBar bar, boolean numbersFell) {
         answered.encoder
                 .token(token)
                 .sinceLastReport(counts.moveTo(session.id()).countSinceLastReport(false))
@@ -114,6 +118,10 @@ public final class ClearingReports {
                 .bar(bar)
                 .setBack(accepted ? origins.setBackMillis(session.id()) : 0)
                 .setBackBefore(accepted ? origins.setBackBefore(session.id()) : 0)
+                .firstUnconfirmed(receipts.firstUnconfirmed(session.id()))
+                .resetAt(receipts.resetAt(session.id()))
+                .lastRepeat(receipts.lastRepeat(session.id()))
+                .numbersFell(numbersFell ? Flag.Yes : Flag.No)
                 .putSenderCompId(session.senderCompId(), 0);
         answered.send(session.id(), counts.nextNumber());
     }

@@ -213,7 +213,7 @@ public final class Clearing extends FrontEnd {
     }
 
     /** The core refuses it if the password or the holder of the session has changed since it was checked. */
-    void logOn(Engine engine, long token, Logon logon, LoginVerdict checked, boolean isTested) {
+    void logOn(Engine engine, long token, Logon logon, LoginVerdict checked, long lastSeen, boolean isTested) {
         submit(
                 engine,
                 begin(new ClearingLogonEncoder())
@@ -223,7 +223,7 @@ public final class Clearing extends FrontEnd {
                         .fixesCompId(logon.lifelong() ? Flag.No : Flag.Yes)
                         .senderCompId(logon.compId())
                         .resets(logon.resets() ? Flag.Yes : Flag.No)
-                        .firstUnseen(checked.lastResponse() + 1)
+                        .firstUnseen(lastSeen + 1)
                         .sendingTime(logon.sentEpochMilli())
                         .tested(isTested ? Flag.Yes : Flag.No)
                         .passwordMark(checked.passwordMark()));
@@ -236,7 +236,9 @@ public final class Clearing extends FrontEnd {
                         .sessionId(engine.sessionId)
                         .token(reservation.token())
                         .logon(reservation.logon())
-                        .received(reservation.received()));
+                        .received(reservation.received())
+                        .confirmed(reservation.confirmed())
+                        .furtherRepeats((short) reservation.furtherRepeats()));
     }
 
     /** Tells the core which number of the stream the engine expects. Returns the token that will show it to have heard. */
@@ -257,8 +259,13 @@ public final class Clearing extends FrontEnd {
     }
 
     /** Older rules ignore this record, because its {@code logon} is 0. */
-    void onEngineTime(Engine engine, long answer, long epochMilli) {
-        submit(engine, beginResume(engine, 0).expected(answer).engineTime(epochMilli));
+    void onEngineTime(Engine engine, long answer, EngineClock.Correction correction) {
+        submit(
+                engine,
+                beginResume(engine, 0)
+                        .expected(answer)
+                        .engineTime(correction.epochMilli())
+                        .clockLoss(correction.lossMillis()));
     }
 
     RequestRoom requestRoom() {
@@ -320,7 +327,8 @@ public final class Clearing extends FrontEnd {
                 .toldOfLoss(Flag.No)
                 .heardOfLoss(Flag.No)
                 .program(0)
-                .engineTime(0);
+                .engineTime(0)
+                .clockLoss(0);
     }
 
     private void submit(Engine engine, MessageEncoderFlyweight message) {

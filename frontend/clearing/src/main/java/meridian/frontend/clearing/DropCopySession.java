@@ -57,6 +57,7 @@ final class DropCopySession extends SequencedSession {
 
     @Override
     public void afterMessage() {
+        super.afterMessage();
         isMeasuring = false;
     }
 

@@ -39,6 +39,11 @@ final class Engine {
     /** Long enough for an engine to come back for the answer to its {@linkplain #noteExpected complaint}. */
     private static final long KEPT_UNUSED_NANOS = MINUTES.toNanos(5);
 
+    /** In one reservation, so many repeats cost as much as a reservation of their own. */
+    private static final int REPEATS_PER_COST = 16;
+
+    private record Awaited(Reservation repeat, long sinceNanos) {}
+
     final int sessionId;
     final List<ReportStream> connections = new ArrayList<>();
 
@@ -46,7 +51,7 @@ final class Engine {
     private final Allowance repeats;
     private final Queue<Reservation> toRepeat = new ArrayDeque<>();
     /** By token, when each repeat was asked for that has not been seen in the stream, oldest first. The leader drops one whose ticket is out of date. */
-    private final Map<Long, Long> awaited = new LinkedHashMap<>();
+    private final Map<Long, Awaited> awaited = new LinkedHashMap<>();
 
     private final Queue<FixConnection> leaving = new ArrayDeque<>();
 
@@ -120,7 +125,10 @@ final class Engine {
         claim = admitted;
         isTraders = verdict.kind() == SessionKind.Trader;
         if (verdict.ticket() != ticket) {
-            awaited.keySet().forEach(token -> toRepeat.add(new Reservation(token, 0, 0)));
+            awaited.values().stream()
+                    .map(Awaited::repeat)
+                    .forEach(repeat ->
+                            toRepeat.add(Reservation.ofRepeats(-repeat.token(), 1 + repeat.furtherRepeats())));
             awaited.clear();
         }
         ticket = verdict.ticket();
@@ -167,20 +175,27 @@ final class Engine {
         return !toRepeat.isEmpty() || !awaited.isEmpty();
     }
 
+    boolean hasAnyToRepeat() {
+        return !toRepeat.isEmpty();
+    }
+
     boolean hasManyToRepeat() {
         return toRepeat.size() >= MAX_WAITING_REPEATS;
     }
 
     /** The repeat for which a number may be reserved now, or null. */
     Reservation nextToRepeat(long nowNanos) {
-        while (!awaited.isEmpty() && nowNanos - awaited.values().iterator().next() > DOUBT_NANOS) {
+        while (!awaited.isEmpty()
+                && nowNanos - awaited.values().iterator().next().sinceNanos() > DOUBT_NANOS) {
             awaited.remove(awaited.keySet().iterator().next());
         }
         if (toRepeat.isEmpty() || !spend(repeats, nowNanos)) {
             return null;
         }
-        awaited.putIfAbsent(toRepeat.element().token(), nowNanos);
-        return toRepeat.remove();
+        Reservation repeat = toRepeat.remove();
+        repeats.spend(repeat.furtherRepeats() / REPEATS_PER_COST * RESERVATION_COST_NANOS, nowNanos);
+        awaited.putIfAbsent(repeat.token(), new Awaited(repeat, nowNanos));
+        return repeat;
     }
 
     /** A machine that has died never closes its connection, so only the newest few are waited for. */

@@ -3,6 +3,7 @@ package meridian.frontend.clearing;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.InetSocketAddress;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import meridian.delivery.Asker;
 import meridian.delivery.LoginVerdict;
@@ -29,6 +30,7 @@ final class FixConnection extends ClientConnection {
     private final FixReader reader = new FixReader(this::onMessage, this::onGarbled);
     private String compId = Fix.VENUE;
     private String ownCompId = Fix.VENUE;
+    private Map<Integer, String> routeBack = Map.of();
     private boolean mayBeRefusedByLogout;
 
     /** Those of which it has taken one, or null. */
@@ -42,6 +44,7 @@ final class FixConnection extends ClientConnection {
     private long lastMsgSeqNum;
     private boolean hasSpoken;
     private boolean tested;
+    private boolean hasResetWithin;
 
     FixConnection(Clearing clearing, Link link) {
         super(clearing, link);
@@ -92,7 +95,7 @@ final class FixConnection extends ClientConnection {
                             engine,
                             logon,
                             inbound,
-                            new OrderFlow(this, clearing, claim(), inbound),
+                            new OrderFlow(this, clearing, claim()),
                             verdict.accountId())
                     : new DropCopySession(this, clearing, engine, logon, inbound);
         }
@@ -110,7 +113,7 @@ final class FixConnection extends ClientConnection {
     @Override
     protected int serve(long nowNanos) {
         int work = session.serve(nowNanos);
-        if (probation != null && loggedIn()) {
+        if (probation != null && session.isLoggedOn()) {
             DirectBuffer kept = probation.kept();
             probation = null;
             onFrame(kept, 0, kept.capacity());
@@ -120,7 +123,7 @@ final class FixConnection extends ClientConnection {
 
     @Override
     protected boolean loggedIn() {
-        return session != null && session.isLoggedOn();
+        return session != null && (session.isLoggedOn() || hasResetWithin);
     }
 
     @Override
@@ -226,7 +229,7 @@ final class FixConnection extends ClientConnection {
     }
 
     FixWriter newWriter() {
-        return new FixWriter(ownCompId, compId);
+        return new FixWriter(ownCompId, compId, routeBack);
     }
 
     boolean hasFallenSilent(long nowNanos) {
@@ -259,13 +262,33 @@ final class FixConnection extends ClientConnection {
             compId = message.identifier(Tag.SENDER_COMP_ID);
             ownCompId = message.type() == Fix.LOGON ? message.identifier(Tag.TARGET_COMP_ID) : Fix.VENUE;
             mayBeRefusedByLogout = Logon.mayBeRefusedByLogout(message);
+            routeBack = Logon.routeBack(message);
             logon = Logon.read(message);
             logIn(message.text(Tag.USERNAME), message.text(Tag.PASSWORD));
-        } else if (loggedIn()) {
-            sessionLayer.onMessage(message);
+        } else if (session != null && session.isLoggedOn()) {
+            if (!resetWithin(message)) {
+                sessionLayer.onMessage(message);
+            }
         } else {
             refuse("nothing may be sent until the Logon has been answered");
         }
+    }
+
+    /** FIX lets an engine stay connected, and begin its numbers again with another Logon. Returns whether this is one. */
+    private boolean resetWithin(FixMessage message) {
+        if (message.type() != Fix.LOGON
+                || !message.flag(Tag.RESET_SEQ_NUM_FLAG)
+                || lastMsgSeqNum != 1
+                || !(session instanceof TradingSession trader && trader.mayResetWithinConnection())) {
+            return false;
+        }
+        logon = logon.resetBy(message);
+        InboundNumbers inbound = new InboundNumbers(1, true);
+        hasResetWithin = true;
+        session = trader.resetBy(logon, inbound);
+        sessionLayer = new SessionLayer(logon, inbound, session);
+        serveSoon();
+        return true;
     }
 
     /** In a session the next message shows the gap, and this one is asked for again. */

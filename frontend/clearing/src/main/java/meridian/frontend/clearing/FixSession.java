@@ -31,6 +31,9 @@ interface FixSession {
 
     default void onHeartbeat(String testRequestId) {}
 
+    /** A SequenceReset has passed over messages that the venue has not seen, of which this is the last. */
+    default void onSkipped(long lastMsgSeqNum) {}
+
     /** A Reject or a BusinessMessageReject. */
     default void onRejection(FixMessage rejection, boolean isResent) {}
 

@@ -70,6 +70,10 @@ final class InboundNumbers {
         lastMissed = Math.max(lastMissed, number);
     }
 
+    long lastMissed() {
+        return lastMissed;
+    }
+
     boolean hasGap() {
         return firstMissed <= lastMissed;
     }

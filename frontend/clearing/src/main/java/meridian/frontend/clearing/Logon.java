@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.zip.CRC32C;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixFormatException;
@@ -33,6 +35,12 @@ record Logon(
     private static final long ABSURD_SECONDS = DAYS.toSeconds(3_650);
 
     private static final Set<String> TARGETS = Set.of(Fix.VENUE, Fix.RECOVERY, Fix.ORDERS);
+    private static final Map<Integer, Integer> REVERSED = Map.of(
+            Tag.SENDER_SUB_ID, Tag.TARGET_SUB_ID,
+            Tag.SENDER_LOCATION_ID, Tag.TARGET_LOCATION_ID,
+            Tag.ON_BEHALF_OF_COMP_ID, Tag.DELIVER_TO_COMP_ID,
+            Tag.ON_BEHALF_OF_SUB_ID, Tag.DELIVER_TO_SUB_ID,
+            Tag.ON_BEHALF_OF_LOCATION_ID, Tag.DELIVER_TO_LOCATION_ID);
 
     /**
      * Whether this Logon, however wrong, can be refused with a Logout, which engines show to their applications. Some engines count any
@@ -46,6 +54,17 @@ record Logon(
         return targetSubId(logon).equals(Fix.LOGOUTS)
                 || !TARGETS.contains(target)
                 || (target.equals(Fix.ORDERS) && logon.integer(Tag.MSG_SEQ_NUM) == 1);
+    }
+
+    /** The fields of a header that take an answer to whoever is behind the sender. */
+    static Map<Integer, String> routeBack(FixMessage logon) {
+        Map<Integer, String> route = new TreeMap<>();
+        REVERSED.forEach((from, to) -> {
+            if (logon.has(from)) {
+                route.put(to, logon.identifier(from));
+            }
+        });
+        return route;
     }
 
     static Logon read(FixMessage logon) {
@@ -70,7 +89,12 @@ record Logon(
                 logon.flag(Tag.RESET_SEQ_NUM_FLAG),
                 targetSubId(logon),
                 logon.has(Tag.NEXT_EXPECTED_MSG_SEQ_NUM) ? logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM) : 0,
-                logon.epochSecond(Tag.SENDING_TIME) == 0 ? 0 : logon.epochMilli(Tag.SENDING_TIME));
+                sentEpochMilli(logon));
+    }
+
+    /** For another Logon on the same connection, which changes nothing but the numbers. */
+    Logon resetBy(FixMessage reset) {
+        return new Logon(compId, targetCompId, 1, heartbeatSeconds, true, targetSubId, 0, sentEpochMilli(reset));
     }
 
     /** What the answer's SendingTime is to be. An engine rejects what is far from its own time, whoever's clock is the wrong one. */
@@ -120,6 +144,10 @@ record Logon(
         }
         boolean inRange = heartbeatSeconds >= 1 && heartbeatSeconds <= MAX_HEARTBEAT_SECONDS;
         return inRange ? null : "HeartBtInt must be from 1 to " + MAX_HEARTBEAT_SECONDS;
+    }
+
+    private static long sentEpochMilli(FixMessage logon) {
+        return logon.epochSecond(Tag.SENDING_TIME) == 0 ? 0 : logon.epochMilli(Tag.SENDING_TIME);
     }
 
     private static String targetSubId(FixMessage logon) {

@@ -20,7 +20,13 @@ record LogonAnswer(
         long origin,
         LogonBar bar,
         long setBackMillis,
-        long setBackBefore) {
+        long setBackBefore,
+        boolean keepsReceipts,
+        long firstUnconfirmed,
+        long lastReportOrRepeat,
+        long lastRepeat,
+        long resetAt,
+        boolean numbersFell) {
     static final String REPLACED = "the session has logged on through another connection";
 
     /** Null if the message is of another kind. */
@@ -41,7 +47,13 @@ record LogonAnswer(
                 Math.max(0, answer.origin()),
                 answer.bar(),
                 Math.max(0, answer.setBack()),
-                Math.max(0, answer.setBackBefore()));
+                Math.max(0, answer.setBackBefore()),
+                answer.actingVersion() >= ClearingLogonAnsweredDecoder.firstUnconfirmedSinceVersion(),
+                Math.max(0, answer.firstUnconfirmed()),
+                Math.max(number - 1 - answer.sinceLastReport(), answer.lastRepeat()),
+                Math.max(0, answer.lastRepeat()),
+                Math.max(0, answer.resetAt()),
+                answer.numbersFell() == Flag.Yes);
     }
 
     String noticeOfLoss() {

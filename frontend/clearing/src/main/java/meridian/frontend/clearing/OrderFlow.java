@@ -37,9 +37,12 @@ final class OrderFlow implements SessionListener {
     private final FixConnection connection;
     private final Clearing clearing;
     private final LoginClaim claim;
-    private final InboundNumbers inbound;
     private final RequestWriter writer;
     private final RequestRoom room;
+
+    // Those of the last Logon.
+    private InboundNumbers inbound;
+    private EngineClock engineClock;
 
     // A request goes through these in turn.
     private final NavigableMap<Long, TraderRequest> held = new TreeMap<>();
@@ -65,6 +68,7 @@ final class OrderFlow implements SessionListener {
     private String failure;
     private boolean cancelsOnDisconnect;
     private long polledNanos;
+    private long pausedUntilNanos;
 
     /** Whether it has outlived its connection. */
     private boolean isFinishing;
@@ -72,13 +76,31 @@ final class OrderFlow implements SessionListener {
     private long finishingSinceNanos;
     private boolean mayLogInToFinish;
 
-    OrderFlow(FixConnection connection, Clearing clearing, LoginClaim claim, InboundNumbers inbound) {
+    OrderFlow(FixConnection connection, Clearing clearing, LoginClaim claim) {
         this.connection = connection;
         this.clearing = clearing;
         this.claim = claim;
-        this.inbound = inbound;
         writer = new RequestWriter(clearing.listings());
         room = clearing.requestRoom();
+        pausedUntilNanos = clearing.clock().nanoTime();
+    }
+
+    /** For each Logon. A reset within the connection drops what is held beyond a gap, since nothing can fill that now. */
+    void begin(InboundNumbers numbers, EngineClock clock) {
+        inbound = numbers;
+        engineClock = clock;
+        room.countKept(-held.size());
+        held.clear();
+    }
+
+    /** Those from before the Logon that has now been accepted were answered under other numbers. */
+    void forgetUnreported() {
+        setUnderway(0);
+    }
+
+    /** No request goes on before then, unless this is called again. */
+    void pauseUntil(long untilNanos) {
+        pausedUntilNanos = untilNanos;
     }
 
     void add(TraderRequest request) {
@@ -189,9 +211,10 @@ final class OrderFlow implements SessionListener {
         int sent = 0;
         for (;
                 !unsent.isEmpty()
+                        && nowNanos - pausedUntilNanos >= 0
                         && session.canSend()
                         && room.allowsMoreThan(underway)
-                        && trySend(unsent.element(), logon);
+                        && trySend(unsent.element(), logon, nowNanos);
                 sent++) {
             unanswered.add(unsent.remove());
             setUnderway(underway + 1);
@@ -281,20 +304,23 @@ final class OrderFlow implements SessionListener {
 
     void open() {
         try {
-            session = clearing.openOrderSession(claim, this);
+            session = session != null ? session : clearing.openOrderSession(claim, this);
         } catch (IllegalArgumentException e) {
             failure = "this front end cannot pass orders on: " + e.getMessage();
         }
     }
 
-    private boolean trySend(TraderRequest request, long logon) {
+    private boolean trySend(TraderRequest request, long logon, long nowNanos) {
+        if (request.terms != null && !isFinishing && engineClock.isWorthWaitingFor(request.sent, nowNanos)) {
+            return false;
+        }
         Listings listings = clearing.listings();
         if (!request.symbol.isEmpty()
                 && listings.instrumentId(request.symbol) == 0
                 && !listings.refreshTo(request.readNanos)) {
             return false;
         }
-        int length = writer.write(request, logon, session.observedAt(request.firstSentNanos));
+        int length = writer.write(request, logon, session.observedAt(engineClock.earliestNanos(request.sent)));
         boolean hasRoom = session.hasRoomFor(writer.buffer, 0, length);
         if (hasRoom) {
             session.send(writer.buffer, 0, length);

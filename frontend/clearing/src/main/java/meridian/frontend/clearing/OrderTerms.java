@@ -38,6 +38,8 @@ final class OrderTerms {
     private static final char FILL_OR_KILL = '4';
     private static final char GOOD_TILL_DATE = '6';
 
+    private static final char OPEN = 'O';
+    private static final char CLOSE = 'C';
     private static final String PARTICIPATE_DO_NOT_INITIATE = "6";
     private static final String DO_NOT_INCREASE = "E";
     private static final Pattern EXEC_INST = Pattern.compile("[6E]( [6E])?");
@@ -59,12 +61,12 @@ final class OrderTerms {
     final BigDecimal display;
     final BigDecimal amount;
 
-    /** Null if it states none. */
-    final StatedCurrency currency;
+    /** Null if it states nothing but the Symbol. */
+    final StatedInstrument instrument;
 
     /** Throws {@link FixFormatException} for the first field that cannot be used. */
     OrderTerms(FixMessage message, boolean isReplace) {
-        UnsupportedTerms.refuse(message);
+        OrderFields.check(message);
         char ordType = message.character(Tag.ORD_TYPE);
         triggerKind = triggerKind(ordType);
         boolean isLimit =
@@ -76,13 +78,13 @@ final class OrderTerms {
         amount = number(message, Tag.CASH_ORDER_QTY, isByAmount);
         quantity = number(message, Tag.ORDER_QTY, !isByAmount);
         display = number(message, Tag.MAX_FLOOR, message.has(Tag.MAX_FLOOR));
-        currency = StatedCurrency.of(message, isByAmount);
+        instrument = StatedInstrument.of(message, isByAmount);
         triggerSource = triggerSource(message);
         selfTradeRule = selfTradeRule(message);
 
         String instructions = message.has(Tag.EXEC_INST) ? message.text(Tag.EXEC_INST) : "";
         require(instructions.isEmpty() || EXEC_INST.matcher(instructions).matches(), Tag.EXEC_INST);
-        isReduceOnly = instructions.contains(DO_NOT_INCREASE);
+        isReduceOnly = closes(message) || instructions.contains(DO_NOT_INCREASE);
         boolean isPostOnly = instructions.contains(PARTICIPATE_DO_NOT_INITIATE);
         boolean statesLifetime = message.has(Tag.TIME_IN_FORCE);
         boolean statesExpiry = message.has(Tag.EXPIRE_TIME) || message.has(Tag.EXPIRE_DATE);
@@ -112,6 +114,8 @@ final class OrderTerms {
         }
         if (replace.has(Tag.EXEC_INST)) {
             terms |= timeInForce == TimeInForce.PostOnly ? 0 : FixedTerms.bit(TimeInForce.PostOnly);
+        }
+        if (replace.has(Tag.EXEC_INST) || replace.has(Tag.POSITION_EFFECT)) {
             terms |= isReduceOnly ? 0 : FixedTerms.REDUCE_ONLY;
         }
         return terms;
@@ -122,6 +126,13 @@ final class OrderTerms {
         BigDecimal number = applies || message.has(tag) ? message.decimal(tag) : BigDecimal.ZERO;
         require(applies == (number.signum() > 0), tag);
         return number;
+    }
+
+    /** Positions are net, so an order that says that it opens one trades like any other. */
+    private static boolean closes(FixMessage message) {
+        char effect = message.has(Tag.POSITION_EFFECT) ? message.character(Tag.POSITION_EFFECT) : OPEN;
+        require(effect == OPEN || effect == CLOSE, Tag.POSITION_EFFECT);
+        return effect == CLOSE;
     }
 
     private static TriggerKind triggerKind(char ordType) {

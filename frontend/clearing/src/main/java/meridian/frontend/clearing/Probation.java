@@ -35,6 +35,12 @@ final class Probation {
         reader.read(frame, offset, length);
     }
 
+    /** For an engine that has nothing to show. */
+    Probation pass() {
+        isPassed = true;
+        return this;
+    }
+
     boolean isPassed() {
         return isPassed;
     }

@@ -35,13 +35,18 @@ final class RecoverySession implements FixSession {
     // Of the first request, which goes through these in turn.
     private boolean awaitsCount;
     private ReportCount count = ReportCount.UNKNOWN;
+    private LossCheck lossCheck;
     private ReportRange range;
+
+    /** The library gives the session's ID to every program that has no name, so what one of those has been told says nothing of this one. */
+    private boolean isKnownByName;
 
     RecoverySession(FixConnection connection, Clearing clearing, int sessionId, Logon logon) {
         this.connection = connection;
         this.clearing = clearing;
         this.sessionId = sessionId;
         this.logon = logon;
+        isKnownByName = !logon.compId().equals(Integer.toString(sessionId));
         writer = connection.newWriter();
         reports = new ReportWriter(clearing);
         venueMinusLocalNanos = logon.answerTimeNanos(clearing.replicas().venueNanos())
@@ -127,6 +132,10 @@ final class RecoverySession implements FixSession {
 
     @Override
     public void stop() {
+        if (lossCheck != null) {
+            lossCheck.stop();
+            lossCheck = null;
+        }
         if (range != null) {
             range.stop();
             range = null;
@@ -152,19 +161,20 @@ final class RecoverySession implements FixSession {
         }
         long highest = count.lastReportNumber();
         if (range == null) {
-            long firstLost = count.firstLostReportOf(logon.program());
-            if (firstLost != 0 && request.from() > firstLost) {
-                return finish(request.reject(
-                        beginAnswer(),
-                        "the venue has lost history. It has the firm's earlier reports only through number "
-                                + (firstLost - 1) + ": void any later ones, and then fetch from " + firstLost));
+            lossCheck = lossCheck != null ? lossCheck : new LossCheck(connection, count, request);
+            int reading = lossCheck.poll(nowNanos);
+            if (!lossCheck.isDone()) {
+                return reading;
             }
-            if (request.fault(highest) != null) {
-                return finish(request.reject(beginAnswer(), request.fault(highest)));
+            long untold = isKnownByName ? count.firstLostReportOf(logon.program()) : count.firstLostReport();
+            String fault = lossCheck.fault(untold);
+            if (fault != null || request.fault(highest) != null) {
+                return finish(request.reject(beginAnswer(), fault != null ? fault : request.fault(highest)));
             }
-            if (firstLost != 0 && request.from() == firstLost) {
+            if (untold != 0 && request.from() == untold) {
                 // By its own word, this program has nothing that was lost.
                 clearing.onToldOfLoss(clearing.engine(sessionId), logon);
+                isKnownByName = true;
             }
             range = new ReportRange(connection, count, request.first(highest), request.last(highest));
         }

@@ -28,6 +28,13 @@ final class Repeats {
         return owed.add(original);
     }
 
+    /** The engine has taken all up to this number, so it will reject none of those. */
+    void forgetThrough(long number) {
+        if (!originalOf.isEmpty()) {
+            originalOf.keySet().removeIf(repeat -> repeat <= number);
+        }
+    }
+
     void onSent(long repeat, long original) {
         owed.remove(original);
         originalOf.put(repeat, original);

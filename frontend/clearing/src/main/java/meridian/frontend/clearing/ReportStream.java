@@ -51,6 +51,19 @@ final class ReportStream {
     private Cursor cursor;
     private Cursor originals;
     private ExpiredNumbers expired;
+    private Receipts receipts;
+    private DoubtedReports doubted;
+
+    /** The last number of the stream that this front end had seen when the Logon came. */
+    private long lastSeen;
+
+    /** The number of the stream that the engine expected at its Logon, as far as it has said. It cannot have rejected any from there on. */
+    private long expectedAtLogon;
+
+    /** Whether the engine's numbers have begun again, and it has yet to say what it expects. */
+    private boolean mayHaveLostRejects;
+
+    private boolean testsBeforeLogout;
 
     /** Null unless the engine has been, or is about to be, asked for what it sent before its Logon. */
     private SessionMessage askForMissed;
@@ -89,6 +102,14 @@ final class ReportStream {
         reservedAtNanos = clearing.clock().nanoTime() - RESERVATION_SPACING_NANOS;
         waiting.add(SessionMessage.logon(logon.heartbeatSeconds(), logon.resets()));
         engine.connections.add(this);
+        lastSeen = connection.verdict().lastResponse();
+    }
+
+    /** For a reset within a connection. The engine expects number 1 already, and is evidently there. */
+    void takeOverFrom(ReportStream earlier) {
+        lastSeen = Math.max(earlier.answer.number(), earlier.highestSent);
+        writer.setTime(logon.answerTimeNanos(earlier.writer.sendingNanos()));
+        connection.putOn(new Probation(writer, waiting.element()).pass());
     }
 
     void enqueue(SessionMessage message) {
@@ -147,6 +168,8 @@ final class ReportStream {
             // A range still being resent is merged with the new one: too much is harmless, too little is not.
             cursor.seek(resendThrough > 0 ? Math.min(from, cursor.next()) : from);
             expired.stop();
+            expectedAtLogon = Math.min(expectedAtLogon, from);
+            receipts.onResendRequest(clearing.clock().nanoTime());
             resendThrough = Math.max(resendThrough, end);
             presumed = 0;
             connection.serveSoon();
@@ -161,7 +184,48 @@ final class ReportStream {
         }
         reset.onHeartbeat(testRequestId);
         notice.onHeartbeat(testRequestId);
+        afterMessage();
+        if (!inbound.hasGap() && receipts.onHeartbeat(testRequestId)) {
+            repeats.forgetThrough(receipts.confirmed());
+            passOnReceipt();
+        }
         connection.serveSoon();
+    }
+
+    /** An engine's first message after the Logon asks for anything that it lacks. */
+    void afterMessage() {
+        if (mayHaveLostRejects) {
+            mayHaveLostRejects = false;
+            onSkipped(0);
+        }
+    }
+
+    /** The venue will never see some of the engine's messages, up to this MsgSeqNum. Any of them may have been a Reject. */
+    void onSkipped(long lastMsgSeqNum) {
+        if (!started() || logon.lifelong()) {
+            return;
+        }
+        boolean wasSentHere = lastMsgSeqNum > logon.msgSeqNum() || reset.isDone();
+        long first = Math.max(answer.firstUnconfirmed(), receipts.confirmed());
+        if (answer.keepsReceipts() && first > 0) {
+            doubted.add(
+                    first, wasSentHere ? highestSent + 1 : Math.min(expectedAtLogon, answer.lastReportOrRepeat() + 1));
+            connection.serveSoon();
+        }
+    }
+
+    /** While it does, the core must not be told that the engine's messages have been acted on, or its reports taken. */
+    boolean owesRepeats() {
+        return engine.owesRepeats() || mayBeInDoubt();
+    }
+
+    private boolean mayBeInDoubt() {
+        return mayHaveLostRejects || (doubted != null && doubted.isPending());
+    }
+
+    /** Once it has started. */
+    boolean wantsReceipt(long nowNanos) {
+        return !logon.lifelong() && receipts.isTestDue(nowNanos);
     }
 
     void onLogonTooLow(long expectedMsgSeqNum) {
@@ -183,7 +247,7 @@ final class ReportStream {
         if (hopeless || !repeats.owe(original)) {
             return false;
         }
-        engine.repeat(new Reservation(-original, answer.number(), actedOn.getAsLong()));
+        engine.repeat(new Reservation(-original, answer.number(), mayBeInDoubt() ? 0 : actedOn.getAsLong(), 0, 0));
         return true;
     }
 
@@ -221,8 +285,9 @@ final class ReportStream {
             }
             return 0;
         }
-        int work = reserveNumber(nowNanos) + (started() ? sendSome(nowNanos) : 0);
-        if ((started() && cursor.isBehind()) || (token == NO_TOKEN && !waiting.isEmpty())) {
+        int work = reserveNumber(nowNanos) + (started() ? doubted.poll(nowNanos) + sendSome(nowNanos) : 0);
+        if ((started() && (cursor.isBehind() || (work > 0 && doubted.isPending())))
+                || (token == NO_TOKEN && !waiting.isEmpty())) {
             connection.serveSoon();
         }
         return work;
@@ -244,8 +309,23 @@ final class ReportStream {
             cursor.stop();
             originals.stop();
             expired.stop();
+            doubted.stop();
+            passOnReceipt();
         }
         engine.connections.remove(this);
+    }
+
+    /** This takes no number. A receipt that has to wait goes with a later reservation. */
+    private void passOnReceipt() {
+        if (answer.keepsReceipts() && receipts.hasNews() && !owesRepeats()) {
+            clearing.reserve(engine, reservation(NO_TOKEN));
+        }
+    }
+
+    private Reservation reservation(long withToken) {
+        return owesRepeats()
+                ? new Reservation(withToken, answer.number(), 0, 0, 0)
+                : new Reservation(withToken, answer.number(), actedOn.getAsLong(), receipts.passOn(), 0);
     }
 
     /** Live output has a hole if the Logon was answered while no link to a replica had shown the password. */
@@ -280,12 +360,10 @@ final class ReportStream {
         }
         reservedAtNanos = nowNanos;
         if (answer == null) {
-            search =
-                    new Cursor(connection, engine.stream(), connection.verdict().lastResponse() + 1);
-            clearing.logOn(engine, token, logon, connection.verdict(), probation != null);
+            search = new Cursor(connection, engine.stream(), lastSeen + 1);
+            clearing.logOn(engine, token, logon, connection.verdict(), lastSeen, probation != null);
         } else {
-            clearing.reserve(
-                    engine, new Reservation(token, answer.number(), engine.owesRepeats() ? 0 : actedOn.getAsLong()));
+            clearing.reserve(engine, reservation(token));
         }
         return 1;
     }
@@ -326,17 +404,24 @@ final class ReportStream {
             return;
         }
         presumed = loggedOnInEarlierEra ? expected : 0;
+        // After a reset the answer has MsgSeqNum 1, and reports that had no receipt lie between that and its place in
+        // the stream.
+        long lastUsed = logon.resets() ? era.base() + (connection.probation() == null ? 1 : 2) : number;
         sendSessionMessage(
                 loggedOnInEarlierEra
                         ? reset.takeSpareNumber(expected)
-                        : resumption.msgSeqNumOfAnswer(number - era.base(), noted));
-        highestSent = Math.min(number, era.last());
+                        : resumption.msgSeqNumOfAnswer(lastUsed - era.base(), noted));
+        highestSent = Math.min(lastUsed, era.last());
+        expectedAtLogon = logon.resets() ? 0 : highestSent + 1;
+        mayHaveLostRejects = answer.numbersFell() && !logon.lifelong();
+        receipts = new Receipts(logon, answer, nowNanos);
+        doubted = new DoubtedReports(engine, repeats, new Cursor(connection, engine.stream(), number));
         cursor = new Cursor(connection, engine.stream(), highestSent + 1);
         originals = new Cursor(connection, engine.stream(), number);
         expired = new ExpiredNumbers(new Cursor(connection, engine.stream(), number));
         if (connection.probation() == null
                 && logon.nextExpected() != 0
-                && era.base() + logon.nextExpected() <= Math.min(number - 1, era.last())) {
+                && era.base() + logon.nextExpected() <= Math.min(lastUsed - 1, era.last())) {
             resend(logon.nextExpected(), 0);
         }
         askForMissed = logon.lifelong() ? null : inbound.askForMissed(answer.received());
@@ -359,10 +444,20 @@ final class ReportStream {
             }
             sent++;
         }
-        if (resendThrough > 0 && cursor.oldestInReach() > cursor.next() && mayPassExpired(nowNanos)) {
+        boolean isFromBeforeReset = resendThrough == 0 && cursor.next() < answer.resetAt();
+        if ((resendThrough > 0 || isFromBeforeReset)
+                && cursor.oldestInReach() > cursor.next()
+                && mayPassExpired(nowNanos)) {
             return sent;
         }
-        if (cursor.oldestRetained() != 0) {
+        if (cursor.oldestRetained() != 0 && isFromBeforeReset) {
+            // A refusal would only have the engine reset again.
+            writer.send(
+                    SessionMessage.notice(
+                            logon.msgSeqNum(), "some reports from before the reset are " + Fix.NOT_RETAINED),
+                    cursor.next() - era.base());
+            passOver(cursor.next() + 1, cursor.oldestRetained() - 1, nowNanos);
+        } else if (cursor.oldestRetained() != 0) {
             // A gap fill here would tell the firm that it had missed nothing.
             connection.refuse("messages before " + (cursor.oldestRetained() - era.base()) + " are " + Fix.NOT_RETAINED);
         } else if (repeats.isFull()) {
@@ -376,13 +471,25 @@ final class ReportStream {
     /** Gap-fills what is no longer retained if it was only session messages. Returns false once it is known that it cannot. */
     private boolean mayPassExpired(long nowNanos) {
         long first = cursor.next();
+        boolean mayHaveARepeat = first <= answer.lastRepeat() && !logon.lifelong();
+        if (mayHaveARepeat && (cursor.oldestRetained() == 0 || resendThrough == 0)) {
+            return false; // An absent node may still have it. And after a reset, the engine must hear that it is gone.
+        }
         ExpiredNumbers.Finding finding = expired.lookInto(first, cursor.oldestInReach(), nowNanos);
         if (finding == ExpiredNumbers.Finding.NO_REPORT) {
-            long last = Math.min(cursor.oldestInReach() - 1, resendThrough);
-            writer.sendGapFill(first - era.base(), last + 1 - era.base(), true);
-            onSent(last, nowNanos);
+            passOver(
+                    first,
+                    Math.min(cursor.oldestInReach() - 1, resendThrough > 0 ? resendThrough : Long.MAX_VALUE),
+                    nowNanos);
         }
         return finding != ExpiredNumbers.Finding.MAYBE_A_REPORT;
+    }
+
+    private void passOver(long first, long last, long nowNanos) {
+        if (first <= last) {
+            writer.sendGapFill(first - era.base(), last + 1 - era.base(), first <= highestSent);
+        }
+        onSent(last, nowNanos);
     }
 
     private boolean mayGoOnInEra() {
@@ -415,9 +522,10 @@ final class ReportStream {
     private boolean send(long number, DirectBuffer message, int offset, long nowNanos) {
         boolean sent = true;
         if (ClearingStream.isReport(message, offset)) {
-            sent = notice.admit(message, offset) && sendReport(number, false, message, offset);
+            sent = notice.admit(message, offset)
+                    && sendReport(number, number < answer.resetAt(), message, offset, nowNanos);
         } else if (isOurs(message, offset)) {
-            sendSessionMessage(number - era.base());
+            sendOwn(number);
         } else if (ClearingStream.token(message, offset) < 0 && !logon.lifelong()) {
             sent = sendRepeat(number, -ClearingStream.token(message, offset), nowNanos);
         } else {
@@ -444,15 +552,36 @@ final class ReportStream {
         }
         if (run == null || !ClearingStream.isReport(run.bytes(), run.offset(original))) {
             sendGapFill(number); // What the engine rejected is no longer retained, or was no report.
-        } else if (!sendReport(number, true, run.bytes(), run.offset(original))) {
+        } else if (!sendReport(number, true, run.bytes(), run.offset(original), nowNanos)) {
             return false;
         }
         repeats.onSent(number, original);
         return true;
     }
 
-    private boolean sendReport(long number, boolean isRepeat, DirectBuffer report, int offset) {
-        return writer.sendReport(report, offset, number - era.base(), number <= highestSent, isRepeat);
+    private boolean sendReport(long number, boolean isRepeat, DirectBuffer report, int offset, long nowNanos) {
+        boolean sent = writer.sendReport(report, offset, number - era.base(), number <= highestSent, isRepeat);
+        if (sent) {
+            receipts.onReportSent(nowNanos);
+        }
+        return sent;
+    }
+
+    /** The Logout will first give way to a test, so that a session which ends in good order leaves nothing to be sent again. */
+    void onAskedToLogOut() {
+        testsBeforeLogout = !logon.lifelong();
+    }
+
+    private void sendOwn(long number) {
+        boolean isLastTest = testsBeforeLogout && waiting.element().type() == Fix.LOGOUT && receipts.hasUntested();
+        if (isLastTest || waiting.element().equals(Receipts.TEST)) {
+            testsBeforeLogout &= !isLastTest;
+            waiting.remove(Receipts.TEST);
+            token = NO_TOKEN;
+            writer.send(receipts.test(number), number - era.base());
+        } else {
+            sendSessionMessage(number - era.base());
+        }
     }
 
     private void sendGapFill(long number) {

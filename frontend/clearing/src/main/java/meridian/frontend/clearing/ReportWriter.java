@@ -22,6 +22,7 @@ final class ReportWriter {
     private static final Set<String> ORDER_REPORTS = Set.of(
             String.valueOf(Fix.EXECUTION_REPORT),
             String.valueOf(Fix.ORDER_CANCEL_REJECT),
+            String.valueOf(Fix.BUSINESS_REJECT),
             String.valueOf(Fix.ORDER_MASS_CANCEL_REPORT));
 
     private final Clearing clearing;

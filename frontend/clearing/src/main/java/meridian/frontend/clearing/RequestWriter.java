@@ -59,8 +59,8 @@ final class RequestWriter {
         if (request.faultyTag == 0 && request.kind != FixRequestKind.Status) {
             try {
                 TraderRequest.require(instrumentId != 0 || request.symbol.isEmpty(), Tag.SYMBOL);
-                if (request.terms != null && request.terms.currency != null) {
-                    request.terms.currency.check(listings, instrumentId);
+                if (request.terms != null && request.terms.instrument != null) {
+                    request.terms.instrument.check(listings, instrumentId);
                 }
                 writeCargo(request, instrumentId, sentNanos);
             } catch (FixFormatException e) {

@@ -100,6 +100,16 @@ abstract class SequencedSession implements FixSession {
     }
 
     @Override
+    public void afterMessage() {
+        reports.afterMessage();
+    }
+
+    @Override
+    public void onSkipped(long lastMsgSeqNum) {
+        reports.onSkipped(lastMsgSeqNum);
+    }
+
+    @Override
     public void onResendRequest(long from, long through) {
         if (connection.isServed()) {
             reports.resend(from, through);
@@ -122,6 +132,7 @@ abstract class SequencedSession implements FixSession {
             connection.close();
         } else {
             askedToLogOut = true;
+            reports.onAskedToLogOut();
             logOut("as requested");
         }
     }
@@ -162,7 +173,7 @@ abstract class SequencedSession implements FixSession {
         if (hasFallenSilent(nowNanos)) {
             logOut("no heartbeat");
         } else if (reports.waitingMessages() == 0) {
-            SessionMessage due = connection.keepAlive(nowNanos);
+            SessionMessage due = reports.wantsReceipt(nowNanos) ? Receipts.TEST : connection.keepAlive(nowNanos);
             if (due != null) {
                 reports.enqueue(due);
             }

@@ -58,6 +58,9 @@ final class SessionLayer {
         }
         long next = message.type() == Fix.SEQUENCE_RESET ? message.integer(Tag.NEW_SEQ_NO) : number + 1;
         boolean wasMissed = !isNew && inbound.takeIfMissed(number, next);
+        if (message.type() == Fix.SEQUENCE_RESET && next > number && (isNew || wasMissed)) {
+            session.onSkipped(isNew ? next - 1 : Math.min(next - 1, inbound.lastMissed()));
+        }
         if (isNew && !isRejection(message)) {
             session.onHeard();
         }
@@ -77,6 +80,9 @@ final class SessionLayer {
     private void onReset(long next) {
         if (next <= inbound.received()) {
             throw incorrect(Tag.NEW_SEQ_NO, "NewSeqNo cannot be below " + (inbound.received() + 1));
+        }
+        if (next > inbound.received() + 1) {
+            session.onSkipped(next > inbound.expected() ? next - 1 : Math.min(next - 1, inbound.lastMissed()));
         }
         inbound.takeIfMissed(0, next);
         inbound.skipTo(next);

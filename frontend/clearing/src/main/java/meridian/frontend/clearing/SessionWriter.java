@@ -84,7 +84,7 @@ final class SessionWriter {
         writer.character(Tag.POSS_DUP_FLAG, 'Y').time(Tag.ORIG_SENDING_TIME, firstSentNanos);
     }
 
-    private long sendingNanos() {
+    long sendingNanos() {
         return clock.nanoTime() + venueMinusLocalNanos;
     }
 }

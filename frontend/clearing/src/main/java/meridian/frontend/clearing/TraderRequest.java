@@ -23,7 +23,7 @@ final class TraderRequest {
     final FixRequestKind kind;
     final long msgSeqNum;
     final boolean isResent;
-    final long firstSentNanos;
+    final EngineClock.Sent sent;
     final long readNanos;
 
     /** For a status, the OrdStatusReqID, if any. */
@@ -43,9 +43,9 @@ final class TraderRequest {
 
     int faultyTag;
 
-    TraderRequest(FixRequestKind kind, FixMessage message, String account, long firstSentNanos, long readNanos) {
+    TraderRequest(FixRequestKind kind, FixMessage message, String account, EngineClock.Sent sent, long readNanos) {
         this.kind = kind;
-        this.firstSentNanos = firstSentNanos;
+        this.sent = sent;
         this.readNanos = readNanos;
         msgSeqNum = message.integer(Tag.MSG_SEQ_NUM);
         isResent = message.flag(Tag.POSS_DUP_FLAG) || message.flag(Tag.POSS_RESEND);
@@ -103,12 +103,15 @@ final class TraderRequest {
         return FixFormatException.incorrect(tag, "tag " + tag + " cannot be used");
     }
 
-    /** To ignore a Side would cancel more than was asked. */
+    /** To ignore a Side or a kind of instrument would cancel more than was asked. */
     private void checkMassCancel(FixMessage message) {
         char type = message.character(Tag.MASS_CANCEL_REQUEST_TYPE);
         require(type == ONE_SECURITY || type == ALL_ORDERS, Tag.MASS_CANCEL_REQUEST_TYPE);
         require(type == ALL_ORDERS || !symbol.isEmpty(), Tag.SYMBOL);
         require(!message.has(Tag.SIDE), Tag.SIDE);
+        require(type == ONE_SECURITY || !message.has(Tag.SECURITY_TYPE), Tag.SECURITY_TYPE);
+        require(type == ONE_SECURITY || !message.has(Tag.PRODUCT), Tag.PRODUCT);
+        OrderFields.check(message);
     }
 
     private static char code(FixMessage message, int tag, String known) {

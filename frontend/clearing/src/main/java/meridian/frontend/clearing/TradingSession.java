@@ -1,6 +1,5 @@
 package meridian.frontend.clearing;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
@@ -18,6 +17,9 @@ final class TradingSession extends SequencedSession {
     private static final long RESEND_PATIENCE_NANOS = SECONDS.toNanos(2);
     private static final long READING_AGAIN_NANOS = SECONDS.toNanos(1);
 
+    /** Longer than a change of leader takes. A cancel may be among the requests that wait. */
+    private static final long REPEAT_PATIENCE_NANOS = SECONDS.toNanos(1);
+
     /** Engines keep MsgSeqNum in 32 bits. What is left above this is for the reports of orders that are still open. */
     private static final long LAST_MSG_SEQ_NUM = 2_000_000_000;
 
@@ -34,6 +36,10 @@ final class TradingSession extends SequencedSession {
     private long received;
     private long progressNanos;
     private long backloggedNanos;
+    private long owedNothingNanos;
+
+    /** From a reset within the connection until the core has accepted it: the number that answered the Logon before. Otherwise 0. */
+    private long earlierLogon;
 
     TradingSession(
             FixConnection connection,
@@ -48,9 +54,10 @@ final class TradingSession extends SequencedSession {
         this.orders = orders;
         account = Integer.toString(accountId);
         progressNanos = backloggedNanos = clearing.clock().nanoTime();
-        long cameNanos = connection.lastHeardNanos(progressNanos);
-        long cameEpochNanos = clearing.clock().epochNanos() - (progressNanos - cameNanos);
-        engineClock = new EngineClock(logon.sentEpochMilli(), NANOSECONDS.toMillis(cameEpochNanos), cameNanos);
+        engineClock = new EngineClock(
+                logon.sentEpochMilli(), connection.lastHeardNanos(progressNanos), clearing.clock()::nanoTime);
+        owedNothingNanos = progressNanos;
+        orders.begin(inbound, engineClock);
     }
 
     @Override
@@ -61,12 +68,12 @@ final class TradingSession extends SequencedSession {
         }
         if (!isEnding) {
             long nowNanos = clearing.clock().nanoTime();
-            long firstSentNanos = engineClock.firstSentNanos(message, nowNanos);
+            EngineClock.Sent sent = engineClock.sent(message, nowNanos);
             if (message.flag(Tag.POSS_DUP_FLAG)
                     && message.integer(Tag.MSG_SEQ_NUM) < reports.answer().setBackBefore()) {
-                firstSentNanos -= engineClock.setBackNanos(reports.answer().setBackMillis());
+                sent = sent.earlierBy(engineClock.setBackNanos(reports.answer().setBackMillis()));
             }
-            orders.add(new TraderRequest(kind, message, account, firstSentNanos, nowNanos));
+            orders.add(new TraderRequest(kind, message, account, sent, nowNanos));
         }
         return null;
     }
@@ -79,6 +86,7 @@ final class TradingSession extends SequencedSession {
     /** Any message may have filled a gap. */
     @Override
     public void afterMessage() {
+        super.afterMessage();
         orders.release();
         connection.serveSoon();
     }
@@ -134,13 +142,17 @@ final class TradingSession extends SequencedSession {
             if (test != null) {
                 reports.enqueue(test);
             }
-            long engineEpochMilli = clearing.hasRoomInSequence() ? engineClock.takeCorrection(nowNanos) : 0;
-            if (engineEpochMilli > 0) {
-                clearing.onEngineTime(engine, reports.answer().number(), engineEpochMilli);
+            EngineClock.Correction correction =
+                    clearing.hasRoomInSequence() ? engineClock.takeCorrection(orders.actedOn(), nowNanos) : null;
+            if (correction != null) {
+                clearing.onEngineTime(engine, reports.answer().number(), correction);
             }
             watchNumbers(nowNanos);
-        } else if (connection.probation() == null) {
-            engineClock.notLoggedOnAt(nowNanos);
+        } else {
+            engineClock.notLoggedOnAt(nowNanos, connection.probation() != null);
+        }
+        if (earlierLogon != 0) {
+            return serveReset(nowNanos);
         }
         if (!waiting.isEmpty()
                 && reports.waitingMessages() == 0
@@ -150,24 +162,62 @@ final class TradingSession extends SequencedSession {
         }
         int work = super.serve(nowNanos);
         orders.onReported(reports.writer().takeAnswersSent());
+        // A request tells the core that every message before it has been dealt with, so it must not overtake the repeat
+        // for a Reject.
+        owedNothingNanos = reports.owesRepeats() ? owedNothingNanos : nowNanos;
+        orders.pauseUntil(reports.owesRepeats() ? owedNothingNanos + REPEAT_PATIENCE_NANOS : nowNanos);
         return isLoggedOn() && connection.isServed()
                 ? work + orders.poll(reports.answer().number(), this, nowNanos)
                 : work;
     }
 
-    @Override
-    public void stop() {
+    /** Before cluster version 6 a reset would lose the reports that are on their way. */
+    boolean mayResetWithinConnection() {
+        return !isEnding && reports.answer().keepsReceipts();
+    }
+
+    /** Returns the session that takes this one's place. The login for orders stays, so nothing is cancelled on disconnect. */
+    TradingSession resetBy(Logon reset, InboundNumbers numbers) {
+        stopSending();
+        TradingSession next =
+                new TradingSession(connection, clearing, engine, reset, numbers, orders, Integer.parseInt(account));
+        next.earlierLogon = reports.answer().number();
+        next.reports.takeOverFrom(reports);
+        return next;
+    }
+
+    /** The core takes no request of a Logon that has been replaced, so the reset waits for the outcomes of those. */
+    private int serveReset(long nowNanos) {
+        int work = orders.poll(earlierLogon, this, nowNanos);
+        if (connection.hasFallenSilent(nowNanos)) {
+            connection.close();
+        } else if (orders.answered() == orders.released()) {
+            work += super.serve(nowNanos);
+        }
+        if (isLoggedOn()) {
+            earlierLogon = 0;
+            orders.forgetUnreported();
+        }
+        return work;
+    }
+
+    private void stopSending() {
         super.stop();
         isEnding = true;
         clearing.requestRoom().countKept(-waiting.size());
         waiting.clear();
+    }
+
+    @Override
+    public void stop() {
+        stopSending();
         if (hasStopped) {
             return;
         }
         hasStopped = true;
         if (orders.outliveConnection()) {
-            clearing.pollUntilDone(
-                    nowNanos -> orders.finish(reports.answer().number(), engine.newestLogon(), nowNanos));
+            long logon = reports.answer() != null ? reports.answer().number() : earlierLogon;
+            clearing.pollUntilDone(nowNanos -> orders.finish(logon, engine.newestLogon(), nowNanos));
         } else {
             orders.close();
         }

@@ -22,26 +22,46 @@ class EngineClockTest {
     private long aheadMillis;
 
     @ParameterizedTest
-    @CsvSource({"0, 0", "900, 0", "4000, 0", "4000, 60000", "4000, -60000", "4000, 2000", "0, 60000", "0, -60000"})
+    @CsvSource({
+        "0, 0",
+        "900, 0",
+        "4000, 0",
+        "4000, 60000",
+        "4000, -60000",
+        "4000, 2000",
+        "4000, 4000",
+        "60000, 60000",
+        "0, 60000",
+        "0, -60000"
+    })
     void anOrderIsAsOldAsItsLinkIsSlowWhateverTheEnginesClockSays(long delay, long ahead) {
         delayMillis = delay;
         aheadMillis = ahead;
-        clock = new EngineClock(EPOCH_MILLI + ahead, EPOCH_MILLI + delay, MILLISECONDS.toNanos(delay));
+        clock = new EngineClock(EPOCH_MILLI + ahead, MILLISECONDS.toNanos(delay), () -> 0);
         long answered = delay + 10;
-        SessionMessage test = clock.test(MILLISECONDS.toNanos(answered));
 
         assertThat(ageOf(Fix.NEW_ORDER_SINGLE, answered + 1, body -> {})).isBetween(delay, delay + 100);
-        if (test != null) {
-            ageOf(Fix.HEARTBEAT, answered + 60, test.body());
-        }
         assertThat(ageOf(Fix.NEW_ORDER_SINGLE, answered + 20_000, body -> {})).isBetween(delay, delay + 100);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "4000, 4000", "4000, 0", "0, -60000"})
+    void soItIsIfTheEngineIsSilentUntilItIsTested(long delay, long ahead) {
+        delayMillis = delay;
+        aheadMillis = ahead;
+        long testedNanos = MILLISECONDS.toNanos(delay + 300);
+        clock = new EngineClock(EPOCH_MILLI + ahead, MILLISECONDS.toNanos(delay), () -> testedNanos);
+
+        ageOf(Fix.HEARTBEAT, delay + 310, clock.test(testedNanos).body());
+
+        assertThat(ageOf(Fix.NEW_ORDER_SINGLE, delay + 20_000, body -> {})).isBetween(delay, delay + 100);
     }
 
     @ParameterizedTest
     @CsvSource({"0, 830, 0", "0, 1100, 0", "0, 6000, 6000", "7, 830, 830", "7, 200, 0"})
     void wholeSecondsDoNotPassForAClockThatWasSetBack(long fraction, long seemingMillis, long setBackMillis) {
         long sentMilli = 1_800_000_000_000L + fraction;
-        clock = new EngineClock(sentMilli, sentMilli + seemingMillis, 0);
+        clock = new EngineClock(sentMilli, 0, () -> 0);
 
         assertThat(clock.setBackNanos(seemingMillis)).isEqualTo(MILLISECONDS.toNanos(setBackMillis));
     }
@@ -54,7 +74,7 @@ class EngineClockTest {
         AtomicLong firstSentNanos = new AtomicLong();
         new FixReader(message -> {
                     clock.onMessage(message, nowNanos);
-                    firstSentNanos.set(clock.firstSentNanos(message, nowNanos));
+                    firstSentNanos.set(clock.earliestNanos(clock.sent(message, nowNanos)));
                 })
                 .read(new UnsafeBuffer(writer.finish()), writer.offset(), writer.length());
         return NANOSECONDS.toMillis(nowNanos - firstSentNanos.get());

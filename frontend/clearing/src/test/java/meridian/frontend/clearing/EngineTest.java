@@ -21,8 +21,8 @@ class EngineTest {
     @BeforeEach
     void twoRepeatsAreAskedForAndOneIsSequenced() {
         giveTicket(11);
-        engine.repeat(new Reservation(-5, 4, 5));
-        engine.repeat(new Reservation(-6, 4, 6));
+        engine.repeat(new Reservation(-5, 4, 5, 0, 0));
+        engine.repeat(new Reservation(-6, 4, 6, 0, 0));
         assertThat(engine.nextToRepeat(0).token()).isEqualTo(-5);
         assertThat(engine.nextToRepeat(0).token()).isEqualTo(-6);
         UnsafeBuffer repeat =

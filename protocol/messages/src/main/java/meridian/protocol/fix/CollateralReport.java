@@ -8,7 +8,7 @@ import meridian.protocol.sbe.ClearingBalanceChangedEncoder;
 public final class CollateralReport {
     private static final int ASSIGNED = 3;
     /** Makes the report's ID differ from every ExecID. */
-    private static final int NO_SIDE = 0;
+    static final int NO_SIDE = 0;
 
     private static final char EXCHANGE_SYMBOL = '8';
     private static final int EXECUTION_TIME = 1;

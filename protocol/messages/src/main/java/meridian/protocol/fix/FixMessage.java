@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.IntArrayList;
 
 /**
  * A received message, valid until the reader's next one. Asking for a field that is missing or malformed throws {@link
@@ -34,6 +35,8 @@ public final class FixMessage {
     /** Where the value of each tag above the indexed ones starts. */
     private final Int2IntHashMap laterStarts = new Int2IntHashMap(-1);
 
+    private final IntArrayList tags = new IntArrayList();
+
     FixMessage(byte[] bytes) {
         this.bytes = bytes;
     }
@@ -45,6 +48,7 @@ public final class FixMessage {
     /** Finds the fields of a body, or of its beginning, that is known to end with a separator. Returns false unless MsgType is the first. */
     boolean index(int from, int to, int wholeBytes) {
         generation++;
+        tags.clear();
         if (!laterStarts.isEmpty()) {
             laterStarts.clear();
         }
@@ -69,8 +73,10 @@ public final class FixMessage {
                 starts[tag] = start;
                 ends[tag] = at;
                 seenIn[tag] = generation;
+                tags.addInt(tag);
             } else {
                 laterStarts.put(tag, start);
+                tags.addInt(tag);
             }
             previousTag = tag;
         }
@@ -151,9 +157,13 @@ public final class FixMessage {
         return new String(bytes, start, ends[tag] - start, StandardCharsets.US_ASCII);
     }
 
-    /** Whether it has any tag that FIX 4.4 lacks. */
-    public boolean hasLaterFields() {
-        return !laterStarts.isEmpty();
+    /** How many fields with a value it has, from MsgType on. */
+    public int fieldCount() {
+        return tags.size();
+    }
+
+    public int tagAt(int field) {
+        return tags.getInt(field);
     }
 
     /** For a tag that FIX 4.4 lacks. It is empty if the message has none. */
@@ -239,16 +249,18 @@ public final class FixMessage {
         }
     }
 
+    /** A leap second counts as the second before it, which is also what the clocks of machines show. */
     public long requiredEpochSecond(int tag) {
         int start = startOf(tag);
-        if (ends[tag] - start < SECOND_BYTES) {
+        if (ends[tag] - start < SECOND_BYTES || !endsAsATimestamp(start + SECOND_BYTES, ends[tag])) {
             throw malformed(tag);
         }
         if (parsedEpochSecond < 0
                 || !Arrays.equals(bytes, start, start + SECOND_BYTES, parsedSecond, 0, SECOND_BYTES)) {
+            String second = text(tag).substring(0, SECOND_BYTES);
             try {
-                parsedEpochSecond = Instant.from(
-                                FixWriter.SECONDS.parse(text(tag).substring(0, SECOND_BYTES)))
+                parsedEpochSecond = Instant.from(FixWriter.SECONDS.parse(
+                                second.endsWith(":60") ? second.substring(0, SECOND_BYTES - 2) + "59" : second))
                         .getEpochSecond();
             } catch (DateTimeException e) {
                 throw malformed(tag);
@@ -258,11 +270,20 @@ public final class FixMessage {
         return parsedEpochSecond;
     }
 
+    /** After the seconds there may be a fraction, and a Z. An offset would name another instant than the digits do. */
+    private boolean endsAsATimestamp(int from, int to) {
+        int end = bytes[from] == '.' && isDigit(bytes[from + 1]) ? Digits.end(bytes, from + 1) : from;
+        return end == to || (end == to - 1 && bytes[end] == 'Z');
+    }
+
     /** A UTC timestamp of any precision, in milliseconds since the epoch. */
     public long epochMilli(int tag) {
-        int point = startOf(tag) + SECOND_BYTES;
-        return requiredEpochSecond(tag) * 1_000
-                + (ends[tag] < point + 4 ? 0 : digits(tag, point + 1, point + 4, false));
+        long epochMilli = requiredEpochSecond(tag) * 1_000;
+        int at = starts[tag] + SECOND_BYTES + 1;
+        for (int unit = 100; unit > 0 && at < ends[tag] && isDigit(bytes[at]); unit /= 10, at++) {
+            epochMilli += (long) unit * (bytes[at] - '0');
+        }
+        return epochMilli;
     }
 
     /** A UTC timestamp with milliseconds, in nanoseconds since the epoch. */

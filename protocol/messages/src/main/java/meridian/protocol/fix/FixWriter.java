@@ -6,16 +6,19 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.ResolverStyle;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Writes one FIX message at a time into a buffer of its own. It allocates only when the second changes. */
 public final class FixWriter {
-    static final DateTimeFormatter SECONDS =
-            DateTimeFormatter.ofPattern("uuuuMMdd-HH:mm:ss").withZone(ZoneOffset.UTC);
+    static final DateTimeFormatter SECONDS = DateTimeFormatter.ofPattern("uuuuMMdd-HH:mm:ss")
+            .withResolverStyle(ResolverStyle.STRICT)
+            .withZone(ZoneOffset.UTC);
 
     /** The body length comes before the body, so the body starts here and the prefix is written last, backwards. */
     private static final int BODY_START = 32;
@@ -38,7 +41,13 @@ public final class FixWriter {
     private int end;
 
     public FixWriter(String sender, String target) {
+        this(sender, target, Map.of());
+    }
+
+    /** @param route further fields for every header, by tag */
+    public FixWriter(String sender, String target, Map<Integer, String> route) {
         text(Tag.SENDER_COMP_ID, sender).text(Tag.TARGET_COMP_ID, target);
+        route.forEach(this::text);
         compIds = Arrays.copyOf(bytes, end);
     }
 
@@ -79,7 +88,16 @@ public final class FixWriter {
 
     /** Two numbers joined by a hyphen. A positive suffix follows another, as ten hexadecimal digits. */
     public FixWriter pair(int tag, long first, long second, long suffix) {
-        int at = Digits.write(bytes, open(tag), first, 1);
+        return close(writePair(bytes, open(tag), first, second, suffix));
+    }
+
+    static String pair(long first, long second, long suffix) {
+        byte[] text = new byte[2 * (Digits.MOST + Fix.SUFFIX_DIGITS) + Long.BYTES];
+        return new String(text, 0, writePair(text, 0, first, second, suffix), StandardCharsets.US_ASCII);
+    }
+
+    private static int writePair(byte[] bytes, int from, long first, long second, long suffix) {
+        int at = Digits.write(bytes, from, first, 1);
         bytes[at] = '-';
         at = Digits.write(bytes, at + 1, second, 1);
         if (suffix > 0) {
@@ -88,7 +106,7 @@ public final class FixWriter {
                 bytes[at++] = (byte) HEX.toLowHexDigit((int) (suffix >>> shift));
             }
         }
-        return close(at);
+        return at;
     }
 
     /** Writes {@code units × 10^-decimals} with exactly that many decimals. */

@@ -1,13 +1,20 @@
 package meridian.protocol.fix;
 
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.ClearingBalanceChangedDecoder;
+import meridian.protocol.sbe.ClearingFillDecoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import org.agrona.DirectBuffer;
+
 /**
  * A firm's TradeCaptureReportRequest for a range of its report numbers, and the acknowledgement that ends the answer. See
  * docs/drop-copy.md.
  *
  * @param from {@link #ABSENT} to ask only for the highest number
  * @param through {@link #ABSENT} for all that there are
+ * @param heldId the ID of the report before the first, as the firm holds it, or empty
  */
-public record ReportRequest(String id, long from, long through) {
+public record ReportRequest(String id, long from, long through, String heldId) {
     public static final long ABSENT = -1;
 
     private static final int ALL_TRADES = 0;
@@ -20,7 +27,20 @@ public record ReportRequest(String id, long from, long through) {
         return new ReportRequest(
                 request.identifier(Tag.TRADE_REQUEST_ID),
                 request.has(Tag.TRADE_REPORT_ID) ? request.integer(Tag.TRADE_REPORT_ID) : ABSENT,
-                request.has(Tag.SECONDARY_TRADE_REPORT_ID) ? request.integer(Tag.SECONDARY_TRADE_REPORT_ID) : ABSENT);
+                request.has(Tag.SECONDARY_TRADE_REPORT_ID) ? request.integer(Tag.SECONDARY_TRADE_REPORT_ID) : ABSENT,
+                request.has(Tag.EXEC_ID) ? request.identifier(Tag.EXEC_ID) : "");
+    }
+
+    /** The ExecID of a fill, or the CollRptID of a change of a balance. */
+    public static String idOf(DirectBuffer report, int offset) {
+        MessageHeaderDecoder header = new MessageHeaderDecoder();
+        if (Envelope.templateId(report, offset) == ClearingFillDecoder.TEMPLATE_ID) {
+            ClearingFillDecoder fill = new ClearingFillDecoder().wrapAndApplyHeader(report, offset, header);
+            return FixWriter.pair(fill.executionId(), fill.sideRaw(), fill.timeline());
+        }
+        ClearingBalanceChangedDecoder change =
+                new ClearingBalanceChangedDecoder().wrapAndApplyHeader(report, offset, header);
+        return FixWriter.pair(change.reportNumber(), CollateralReport.NO_SIDE, change.timeline());
     }
 
     /** If so, the acknowledgement's Text is the highest report number. If not, it is the reason. */
@@ -33,6 +53,9 @@ public record ReportRequest(String id, long from, long through) {
         request.text(Tag.TRADE_REQUEST_ID, id).integer(Tag.TRADE_REQUEST_TYPE, ALL_TRADES);
         if (from != ABSENT) {
             request.integer(Tag.TRADE_REPORT_ID, from);
+        }
+        if (!heldId.isEmpty()) {
+            request.text(Tag.EXEC_ID, heldId);
         }
         return through == ABSENT ? request : request.integer(Tag.SECONDARY_TRADE_REPORT_ID, through);
     }

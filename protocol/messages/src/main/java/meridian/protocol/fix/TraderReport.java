@@ -44,6 +44,9 @@ public final class TraderReport {
     /** In an ExecID. It makes that differ from every fill's. */
     private static final int NO_SIDE = 0;
 
+    /** The ExecRestatementReason for what the venue has done by itself. */
+    private static final int MARKET_OPTION = 8;
+
     private TraderReport() {}
 
     public static char type(FixOrderReportDecoder report) {
@@ -111,6 +114,8 @@ public final class TraderReport {
         }
         if (report.execType() == FixExecType.Refused) {
             message.integer(Tag.ORD_REJ_REASON, ordRejReason(reason(report)));
+        } else if (report.execType() == FixExecType.Triggered) {
+            message.integer(Tag.EXEC_RESTATEMENT_REASON, MARKET_OPTION);
         }
     }
 

@@ -47,6 +47,7 @@ import meridian.protocol.sbe.RejectedEncoder;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.ReplaceStopEncoder;
 import meridian.protocol.sbe.RequestsEndReportEncoder;
+import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.protocol.sbe.ResponseOfEncoder;
 import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.SetAccountTierEncoder;
@@ -201,6 +202,14 @@ public final class KnownVersions {
     private static final ClusterVersion SIX = new ClusterVersion(6, 2)
             // Queries that share a connection.
             .withMessage(GuestQueryEncoder.TEMPLATE_ID)
+            // Receipts for FIX reports, and a FIX engine's clock that falls back.
+            .withFields(
+                    ReserveClearingNumberEncoder.TEMPLATE_ID, ReserveClearingNumberEncoder.confirmedEncodingOffset())
+            .withFields(
+                    ClearingLogonAnsweredEncoder.TEMPLATE_ID,
+                    ClearingLogonAnsweredEncoder.firstUnconfirmedEncodingOffset())
+            .withFields(ClearingResumeEncoder.TEMPLATE_ID, ClearingResumeEncoder.clockLossEncodingOffset())
+            .withState("fixReceipt")
             // Final outcomes under a tag or a reference.
             .withMessage(ShedTaggedEncoder.TEMPLATE_ID)
             .withFields(RejectedEncoder.TEMPLATE_ID, RejectedEncoder.finalForTagEncodingOffset())

@@ -69,6 +69,46 @@ class ClockSetBackTest extends DropCopyScene {
         assertThat(setBackMillisOfEachLogon().get(2)).isBetween(3_750L, 4_250L);
     }
 
+    @Test
+    void oneMessageThatIsStampedAheadIsNoStep() {
+        Firm trader = stayAndAnswerTests();
+        firmsClockErrorNanos += SECONDS.toNanos(5);
+        trader.send(Fix.HEARTBEAT, heartbeat -> {});
+        firmsClockErrorNanos -= SECONDS.toNanos(5);
+
+        expectNoStepAtTheLogonAfter(trader);
+    }
+
+    @Test
+    void norIsOneThatTheVenueHasFollowedBeforeTheConnectionEnded() {
+        Firm trader = stayAndAnswerTests();
+        firmsClockErrorNanos -= SECONDS.toNanos(5);
+        trader.send(Fix.HEARTBEAT, heartbeat -> {});
+
+        expectNoStepAtTheLogonAfter(trader);
+    }
+
+    private Firm stayAndAnswerTests() {
+        firmsLastNumber = 1;
+        Firm trader = new Firm(TRADER, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 30));
+        venue.runUntil("a request for number 1", () -> trader.heard.size() == 2);
+        trader.gapFill(1, 3);
+        venue.run(300);
+        trader.heard.clear();
+        return trader;
+    }
+
+    private void expectNoStepAtTheLogonAfter(Firm trader) {
+        venue.runUntil("a test", () -> !trader.heard.isEmpty());
+        trader.answer("CLOCK-1");
+        venue.run(300);
+        trader.send(Fix.LOGOUT, logout -> {});
+        venue.run(6_000);
+        logOnAndHangUp(7);
+
+        assertThat(setBackMillisOfEachLogon().get(2)).isBetween(-250L, 250L);
+    }
+
     private void logOnAndHangUp(long msgSeqNum) {
         firmsLastNumber = msgSeqNum - 1;
         Firm trader = new Firm(TRADER, PASSWORD, logon -> {});

@@ -174,6 +174,10 @@ abstract class DropCopyScene {
                     body -> body.integer(Tag.BEGIN_SEQ_NO, from).integer(Tag.END_SEQ_NO, through));
         }
 
+        void answer(String testRequestId) {
+            send(Fix.HEARTBEAT, body -> body.text(Tag.TEST_REQ_ID, testRequestId));
+        }
+
         void reject(long rejected, int reason) {
             send(
                     Fix.REJECT,
@@ -189,6 +193,18 @@ abstract class DropCopyScene {
                     body -> body.character(Tag.POSS_DUP_FLAG, 'Y')
                             .time(Tag.ORIG_SENDING_TIME, 0)
                             .integer(Tag.REF_SEQ_NUM, rejected));
+            number = last;
+        }
+
+        /** For the numbers from the first up to the next, which it used before this Logon. */
+        void gapFill(long first, long next) {
+            long last = number;
+            number = first - 1;
+            send(
+                    Fix.SEQUENCE_RESET,
+                    body -> body.character(Tag.POSS_DUP_FLAG, 'Y')
+                            .character(Tag.GAP_FILL_FLAG, 'Y')
+                            .integer(Tag.NEW_SEQ_NO, next));
             number = last;
         }
 

@@ -17,7 +17,6 @@ import meridian.protocol.fix.Tag;
 import meridian.protocol.sbe.SessionKind;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DropCopyTest extends DropCopyScene {
     @Test
@@ -82,9 +81,6 @@ class DropCopyTest extends DropCopyScene {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "FY3: nothing that is left tells a repeat from a heartbeat",
-            withExceptions = AssertionError.class)
     void andSoIsARepeat() {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");
@@ -254,7 +250,7 @@ class DropCopyTest extends DropCopyScene {
         firm.resend(4, 0);
         firm.expect("4 4 again 5", "5 8 again 3-1");
         firm.send(Fix.LOGOUT, body -> {});
-        firm.expect("6 5 as requested", "closed");
+        firm.expect("6 1 RECEIPT-6", "7 5 as requested", "closed");
     }
 
     @Test
@@ -270,12 +266,13 @@ class DropCopyTest extends DropCopyScene {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");
         firm.send(Fix.HEARTBEAT, body -> {});
-        firm.expect("4 0", "5 1 ALIVE", "6 0", "7 5 no heartbeat", "closed");
+        firm.expect("4 1 RECEIPT-4", "5 1 ALIVE", "6 0", "7 5 no heartbeat", "closed");
     }
 
     @Test
     void aFirmThatMayYetAskForAResendIsSentNoLogoutToCount() {
-        new Firm(FIRM, PASSWORD, logon -> {}).expect("3 A", "4 0", "5 1 ALIVE", "6 0", "0 3 no heartbeat", "closed");
+        new Firm(FIRM, PASSWORD, logon -> {})
+                .expect("3 A", "4 1 RECEIPT-4", "5 1 ALIVE", "6 0", "0 3 no heartbeat", "closed");
     }
 
     @Test
@@ -322,7 +319,7 @@ class DropCopyTest extends DropCopyScene {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");
         firm.resend(1, 1);
-        firm.expect("1 BA again Deposit", "4 0", "5 1 ALIVE", "6 0", "7 5 no heartbeat");
+        firm.expect("1 BA again Deposit", "4 1 RECEIPT-4", "5 1 ALIVE", "6 0", "7 5 no heartbeat");
         venue.run(30_000);
         firm.reject(1, Fix.BAD_SENDING_TIME);
         firm.link.close();
@@ -456,7 +453,8 @@ class DropCopyTest extends DropCopyScene {
         firm = new Firm(LONG_LIVED_FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, LAST + 3));
         firm.expect(LAST + 3 + " A", LAST + 4 + " 1 RESET");
         firm.send(Fix.HEARTBEAT, body -> body.text(Tag.TEST_REQ_ID, "RESET"));
-        firm.expectOnlyReports("2 8 5-1", "4 8 repeat 4-1");
+        // Its own numbers have begun again, so the venue cannot know what else it has rejected.
+        firm.expectOnlyReports("2 8 5-1", "4 8 repeat 4-1", "6 BA repeat Deposit", "7 8 repeat 3-1", "8 8 repeat 4-1");
     }
 
     @Test

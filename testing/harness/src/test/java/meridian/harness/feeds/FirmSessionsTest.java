@@ -101,15 +101,15 @@ class FirmSessionsTest extends DropCopyScene {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A");
         firm.send(Fix.LOGOUT, body -> {});
-        firm.expect("4 5 as requested", "closed");
+        firm.expect("4 1 RECEIPT-4", "5 5 as requested", "closed");
         venue.restartFrontEnds();
 
         firmsLastNumber = 2;
-        new Firm(FIRM, PASSWORD, logon -> {}).expect("5 A", "6 0");
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("6 A", "7 1 RECEIPT-7");
         venue.restartFrontEnds();
 
         firmsLastNumber = 7;
-        new Firm(FIRM, PASSWORD, logon -> {}).expect("7 A", "8 2 4 7");
+        new Firm(FIRM, PASSWORD, logon -> {}).expect("8 A", "9 2 4 7");
     }
 
     @ParameterizedTest

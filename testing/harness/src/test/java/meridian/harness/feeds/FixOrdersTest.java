@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -104,7 +106,7 @@ class FixOrdersTest {
             alice.expect("11=a|150=0|99=61000.00", "11=b|150=5|99=60030.00");
             bob.send("35=D|11=c|55=BTC-USD|54=1|40=1|152=600.30");
             bob.expect("150=0|38=0.01000000", "150=F|39=2|31=60030.00");
-            alice.expect("11=b|150=D|39=0|58=Triggered", "11=b|150=F|39=2|32=0.50000000");
+            alice.expect("11=b|150=D|39=0|378=8|58=Triggered", "11=b|150=F|39=2|32=0.50000000");
         }
     }
 
@@ -199,13 +201,40 @@ class FixOrdersTest {
                     "63=6",
                     "1102=3100",
                     "1138=0.1",
+                    "64=20990101",
+                    "167=OPT",
+                    "167=FUT",
+                    "200=209901",
+                    "201=1",
+                    "202=3000",
+                    "77=R",
+                    "544=2",
+                    "4999=1",
+                    "59=6|126=" + time(60) + "+09:00",
+                    "59=6|126=20990231-00:00:00",
                     "126=" + time(60))) {
                 alice.send("35=D|34=" + ++number + "|11=" + number + BUY + "|" + field);
                 assertThat(nextReport(alice)).as(field).containsAllEntriesOf(TradersEngine.parse("150=8|103=11"));
             }
-            alice.send("35=D|34=" + ++number + "|11=a" + BUY + "|211=0.0|63=0|423=2|21=1|5000=own");
+            alice.send("35=D|34=" + ++number + "|11=a" + BUY + "|211=0.0|63=0|423=2|21=1|77=O|167=CS|528=A|5000=own");
             alice.send("35=G|34=" + ++number + "|11=b|41=a|55=ETH-USD|54=1|40=2|38=1|44=2901|126=" + time(60));
             alice.expect("11=a|150=0", "35=9|11=b|102=99");
+        }
+    }
+
+    @Test
+    void anOrderThatSaysThatItClosesOpensNoPosition() {
+        try (StockTrader alice = stock(newTrader())) {
+            alice.send("35=D|11=a|55=ETH-PERP|54=2|40=1|38=0.5|77=C");
+            alice.expect("11=a|150=8|58=WouldNotReduce");
+        }
+    }
+
+    @Test
+    void answersGoBackByTheRouteOfTheLogon() throws Exception {
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1|50=DESK|115=FUND")) {
+            alice.send("35=D|34=2|50=DESK|115=FUND|11=a" + BUY);
+            alice.expect("11=a|150=0|57=DESK|128=FUND");
         }
     }
 
@@ -420,7 +449,7 @@ class FixOrdersTest {
             }
             try (ScriptedTrader reset = new ScriptedTrader(frontEnds.get(1), id, "34=1|141=Y")) {
                 reset.send("35=F|34=2|11=b|41=a|55=ETH-USD|54=1");
-                reset.expect("34=2|11=b|150=4");
+                reset.expect("97=Y|11=a|150=0", "11=b|150=4");
                 first.expect("35=3|34=0");
             }
         }
@@ -428,7 +457,67 @@ class FixOrdersTest {
             again.send("35=2|34=4|7=1|16=0");
             again.send("35=D|34=5|11=c" + BUY);
             again.send("35=5|34=6");
-            again.expect("34=2|43=Y|11=b|150=4", "34=4|11=c|150=0", "35=5|34=5");
+            // The report that had number 2 before the reset has kept it, and been repeated since the test took that.
+            again.expect("34=2|43=Y|97=Y|11=a", "43=Y|97=Y|11=a", "43=Y|11=b|150=4", "11=c|150=0", "35=5");
+        }
+    }
+
+    @Test
+    void aResetWithinAConnectionKeepsItsOrdersAndLosesNoAnswer() throws Exception {
+        int id = newTrader();
+        cluster.venue().request(operator -> operator.amendSession(id, true, 0, 1, 0));
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), id, "34=1")) {
+            alice.send("35=D|34=2|11=a" + BUY);
+            alice.expect("11=a|150=0");
+            alice.send("35=D|34=3|11=b" + BUY);
+            alice.send("35=A|34=1|141=Y|98=0|108=30");
+
+            Set<String> repeated = new HashSet<>();
+            while (repeated.size() < 2) {
+                Map<Integer, String> report = nextReport(alice);
+                assertThat(report).containsEntry(150, "0");
+                if (report.containsKey(97)) {
+                    repeated.add(report.get(11));
+                }
+            }
+            alice.send("35=q|34=2|11=m|530=7");
+            assertThat(Stream.generate(alice::next)
+                            .filter(message -> message.containsKey(533))
+                            .findFirst()
+                            .orElseThrow())
+                    .containsEntry(533, "2");
+        }
+    }
+
+    @Test
+    void quickFixThatResetsAtEachLogonGetsWhatHappenedWhileItWasAway() {
+        int id = newTrader();
+        Map<String, String> resets = Map.of("ResetOnLogon", "Y");
+        try (StockTrader alice = new StockTrader(frontEnds, id, PASSWORD, stores, resets).loggedOn()) {
+            alice.send("35=D|11=a" + BUY + "|44=3000");
+            alice.expect("11=a|150=0");
+            alice.logOut();
+        }
+        try (StockTrader bob = stock(newTrader())) {
+            bob.send("35=D|11=b|55=ETH-USD|54=2|40=1|38=1");
+            bob.expect("150=0", "150=F");
+        }
+        try (StockTrader alice = new StockTrader(frontEnds, id, PASSWORD, stores, resets).loggedOn()) {
+            alice.send("35=H|11=a|55=ETH-USD|54=1");
+            alice.expect("11=a|150=F|39=2|97=Y|198=2", "11=a|150=I|198=3");
+        }
+    }
+
+    /** Its first answer comes so late that it says nothing of the clock. */
+    @Test
+    void anEngineThatReadsOnlyAfterItsFirstOrderIsNotToldThatThatIsStale() throws Exception {
+        try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1")) {
+            String unread = alice.testRequests.poll(60, SECONDS);
+            Thread.sleep(2_000);
+            alice.send("35=D|34=2|11=a" + BUY);
+            alice.send("35=0|34=3|112=" + unread);
+            alice.send("35=0|34=4|112=" + alice.testRequests.poll(60, SECONDS));
+            alice.expect("11=a|150=0");
         }
     }
 
@@ -530,11 +619,20 @@ class FixOrdersTest {
     private static long filled(StockTrader trader, int sent) {
         trader.send("35=q|11=end|530=7");
         Set<String> open = new HashSet<>();
-        long reports = 0;
+        List<Map<Integer, String>> reports = new ArrayList<>();
         long answered = 0;
         long filled = 0;
         for (var report = nextReport(trader); !report.get(35).equals("r"); report = nextReport(trader)) {
-            assertThat(report).containsEntry(198, Long.toString(++reports));
+            Map<Integer, String> body = new HashMap<>(report);
+            body.keySet().removeAll(Set.of(9, 10, 34, 43, 52, 97, 122));
+            int number = Integer.parseInt(report.get(198));
+            if (number <= reports.size()) { // A Reject may have been lost with the front end.
+                assertThat(report).containsEntry(97, "Y");
+                assertThat(body).isEqualTo(reports.get(number - 1));
+                continue;
+            }
+            reports.add(body);
+            assertThat(number).isEqualTo(reports.size());
             if (report.get(150).equals("0") || report.get(150).equals("8")) {
                 assertThat(report).containsEntry(11, Long.toString(answered++));
                 if (report.get(150).equals("0")) {

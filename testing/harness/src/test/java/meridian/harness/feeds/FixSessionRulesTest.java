@@ -35,7 +35,7 @@ class FixSessionRulesTest extends DropCopyScene {
         ping(6);
         firm.expect("6 0 ping");
 
-        send("4", 3, RESENT + "123=Y|36=4|");
+        send("j", 3, RESENT + "45=3|372=A|380=0|");
         send("j", 4, RESENT + "45=2|380=0|");
         send("j", 4, RESENT + "45=1|380=0|");
 
@@ -50,7 +50,7 @@ class FixSessionRulesTest extends DropCopyScene {
 
         send("4", 3, RESENT + "123=Y|36=5|");
 
-        firm.expect("5 2 5 6");
+        firm.expect("5 BA repeat Deposit", "6 8 repeat 2-2", "7 2 5 6");
     }
 
     @Test
@@ -67,10 +67,10 @@ class FixSessionRulesTest extends DropCopyScene {
     void aSequenceResetMovesTheExpectedNumberUp(String mode) {
         send("4", 3, mode + "36=10|");
         ping(10);
-        firm.expect("4 0 ping");
+        firm.expect("4 BA repeat Deposit", "5 8 repeat 2-2", "6 0 ping"); // What it skips may have rejected those.
 
         ping(9);
-        firm.expect("5 5 MsgSeqNum too low, expecting 11 but received 9", "closed");
+        firm.expect("7 5 MsgSeqNum too low, expecting 11 but received 9");
     }
 
     @Test

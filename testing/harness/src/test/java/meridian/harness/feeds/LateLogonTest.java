@@ -14,7 +14,6 @@ import meridian.protocol.sbe.Flag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logons that are checked against an old state, or sequenced long after they were checked (AC4, CL3). */
 class LateLogonTest extends DropCopyScene {
@@ -76,7 +75,6 @@ class LateLogonTest extends DropCopyScene {
     }
 
     @Test
-    @ExpectedToFail(value = "BC1: its SendingTime is the later one", withExceptions = AssertionError.class)
     void norDoesOneFromBeforeAClockWasSetBack() {
         venue.stepVenueTimeToo();
         firmsTarget = Fix.ORDERS;

@@ -97,13 +97,13 @@ class LostHistoryTest extends DropCopyScene {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("11 A");
         firm.resend(2, 0);
-        firm.expectOnlyReports("2 8 again 2-2", "3 8 again 3-1-000000AB00");
+        firm.expectOnlyReports("2 8 again 2-2", "3 8 again 3-1-000000AB00", "13 BA repeat Deposit");
         venue.restartFrontEnds();
 
         firm = new Firm(FIRM, PASSWORD, logon -> {});
-        firm.expect("13 A");
+        firm.expect("14 A");
         trade(1);
-        firm.expect("14 8 4-1-000000AB00");
+        firm.expect("15 8 4-1-000000AB00");
     }
 
     /** If it stayed, it would pass the limit unchecked, and its next Logon would be told of a loss. */
@@ -179,14 +179,18 @@ class LostHistoryTest extends DropCopyScene {
         deaf.link.close();
 
         Firm trader = resettingTrader();
-        trader.expect("1 A", "2 3 " + REPEATED_NOTICE, "3 1 HISTORY");
+        trader.expect("1 A", "2 1 RESET");
+        trader.answer("RESET");
+        trader.expect("3 3 " + REPEATED_NOTICE, "4 1 HISTORY");
         trade(1);
         confirmAndExpectNewReports(trader);
 
         Firm later = resettingTrader();
+        later.expect("1 A", "2 1 RESET");
+        later.answer("RESET");
         trade(1);
         venue.run(500);
-        assertThat(later.heard).startsWith("1 A").noneMatch(message -> message.contains("lost history"));
+        assertThat(later.heard).isNotEmpty().noneMatch(message -> message.contains("lost history"));
     }
 
     /** After them, it would have the engine void reports that stand. */

@@ -12,14 +12,16 @@ import java.util.Random;
 import meridian.client.dropcopy.ReportClient;
 import meridian.protocol.Channel;
 import meridian.protocol.ClearingStream;
+import meridian.protocol.Envelope;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.Tag;
+import meridian.protocol.sbe.ClearingFillEncoder;
 import meridian.protocol.sbe.TimelineCause;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A firm can see that it lacks a report, and can fetch it. */
 class ReportRecoveryTest extends DropCopyScene {
@@ -43,19 +45,6 @@ class ReportRecoveryTest extends DropCopyScene {
         venue.trade(10, 11, 1, MID, 1);
         firm.expect("5 8 3-1");
         assertThat(firm.reportNumbers).containsExactly(3L);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "F3: an engine never resends a Reject, so one that is lost earns no repeat",
-            withExceptions = AssertionError.class)
-    void aRejectThatIsLostWithItsFrontEndStillEarnsARepeat() {
-        Firm firm = new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
-        firm.expect("3 A", "1 BA again Deposit", "2 8 again 2-2", "3 4 again 4");
-        firm.reject(2, Fix.BAD_SENDING_TIME);
-        venue.restartFrontEnds();
-
-        new Firm(FIRM, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 30)).expect("4 A", "5 8 repeat 2-2");
     }
 
     @Test
@@ -149,14 +138,47 @@ class ReportRecoveryTest extends DropCopyScene {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "TC4: programs with one SenderCompID cannot be told apart",
-            withExceptions = AssertionError.class)
     void andSoIsEachThatSharesItsSenderCompId() {
         loseHistoryAndTradeTwice();
         fetch(recovery(FIRM), 3, 3);
 
         assertThatThrownBy(() -> fetch(recovery(FIRM), 4, 4)).hasMessageContaining("only through number 2");
+    }
+
+    @Test
+    void oneThatNamesItsLastReportIsToldOfALossWhateverOthersOfItsNameHaveDone() {
+        loseHistoryAndTradeTwice();
+        fetch(recoveryBy("BOOKS"), 3, 4);
+        venue.run(20);
+        UnsafeBuffer lost = new UnsafeBuffer(reportsOf(FIRM).get(2));
+        new ClearingFillEncoder().wrap(lost, Envelope.HEADER_BYTES).timeline(0);
+
+        for (long number : new long[] {3, 4, 9}) {
+            new ClearingFillEncoder().wrap(lost, Envelope.HEADER_BYTES).reportNumber(number);
+            assertThatThrownBy(() -> fetchAfter(lost))
+                    .hasMessageContaining("only through number 2: void any later ones, and then fetch from 3");
+        }
+    }
+
+    @Test
+    void andOfNoneIfThatReportStands() {
+        loseHistoryAndTradeTwice();
+        List<DirectBuffer> reports = reportsOf(FIRM);
+
+        for (int held = 1; held <= 4; held++) {
+            assertThat(fetchAfter(reports.get(held - 1))).isEqualTo(reports.subList(held, 4));
+        }
+    }
+
+    private List<DirectBuffer> fetchAfter(DirectBuffer held) {
+        List<DirectBuffer> fetched = new ArrayList<>();
+        try (ReportClient recovery = recoveryBy("BOOKS")) {
+            recovery.fetchAfter(
+                    held,
+                    0,
+                    (number, report, offset, length) -> fetched.add(ScriptedVenue.copy(report, offset, length)));
+        }
+        return fetched;
     }
 
     @Test

@@ -87,7 +87,7 @@ class ReturningFirmTest extends DropCopyScene {
         firm.resend(4, 0);
         firm.expect("4 4 again 5", "5 4 again 6", "6 8 again 3-1");
         firm.send(Fix.LOGOUT, body -> {});
-        firm.expect("7 5 as requested", "closed");
+        firm.expect("7 1 RECEIPT-7", "8 5 as requested", "closed");
     }
 
     @Test
@@ -103,13 +103,13 @@ class ReturningFirmTest extends DropCopyScene {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A", "4 2 1 40");
         firm.send(Fix.HEARTBEAT, body -> {});
-        firm.expect("5 0", "6 1 ALIVE", "7 0", "8 5 no heartbeat", "closed");
+        firm.expect("5 1 RECEIPT-5", "6 1 ALIVE", "7 0", "8 5 no heartbeat", "closed");
     }
 
     @Test
     void aFirmThatMayYetAskForAResendIsSentNoLogoutToCount() {
         new Firm(FIRM, PASSWORD, logon -> {})
-                .expect("3 A", "4 2 1 40", "5 0", "6 1 ALIVE", "7 0", "0 3 no heartbeat", "closed");
+                .expect("3 A", "4 2 1 40", "5 1 RECEIPT-5", "6 1 ALIVE", "7 0", "0 3 no heartbeat", "closed");
     }
 
     @Test
@@ -156,7 +156,7 @@ class ReturningFirmTest extends DropCopyScene {
         Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
         firm.expect("3 A", "4 2 1 40");
         firm.resend(1, 1);
-        firm.expect("1 BA again Deposit", "5 0", "6 1 ALIVE", "7 0", "8 5 no heartbeat");
+        firm.expect("1 BA again Deposit", "5 1 RECEIPT-5", "6 1 ALIVE", "7 0", "8 5 no heartbeat");
         venue.run(30_000);
         firm.reject(1, Fix.BAD_SENDING_TIME);
         firm.link.close();

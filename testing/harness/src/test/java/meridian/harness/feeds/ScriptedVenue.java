@@ -455,11 +455,15 @@ final class ScriptedVenue implements Clock, Network {
     private static DirectBuffer shifted(DirectBuffer message, long by) {
         List<Integer> fields = switch (message.capacity() == 0 ? 0 : Envelope.templateId(message, 0)) {
             case ReserveClearingNumberEncoder.TEMPLATE_ID ->
-                List.of(ReserveClearingNumberEncoder.logonEncodingOffset());
+                List.of(
+                        ReserveClearingNumberEncoder.logonEncodingOffset(),
+                        ReserveClearingNumberEncoder.confirmedEncodingOffset());
             case ClearingResumeEncoder.TEMPLATE_ID ->
                 List.of(ClearingResumeEncoder.logonEncodingOffset(), ClearingResumeEncoder.expectedEncodingOffset());
             case ClearingLogonAnsweredEncoder.TEMPLATE_ID ->
-                List.of(ClearingLogonAnsweredEncoder.resumeLimitEncodingOffset());
+                List.of(
+                        ClearingLogonAnsweredEncoder.resumeLimitEncodingOffset(),
+                        ClearingLogonAnsweredEncoder.firstUnconfirmedEncodingOffset());
             default -> List.of();
         };
         for (int field : fields) {

@@ -7,6 +7,8 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,8 +24,10 @@ import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.ThreadedSocketInitiator;
 import quickfix.UnsupportedMessageType;
+import quickfix.field.CollRptID;
 import quickfix.field.ExecID;
 import quickfix.field.Password;
+import quickfix.field.PossResend;
 import quickfix.field.Quantity;
 import quickfix.field.SecondaryOrderID;
 import quickfix.field.SecondaryTradeReportID;
@@ -49,6 +53,7 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
     final Queue<String> complaints = new ConcurrentLinkedQueue<>();
 
     private final SessionID id;
+    private final Set<String> taken = ConcurrentHashMap.newKeySet();
     private final Queue<Long> reportNumbers = new ConcurrentLinkedQueue<>();
     private final Queue<String> balanceChanges = new ConcurrentLinkedQueue<>();
     private final Queue<String> texts = new ConcurrentLinkedQueue<>();
@@ -123,7 +128,12 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
             texts.add(report.getString(Text.FIELD));
             return;
         }
+        String reportId = report.getString(report instanceof CollateralReport ? CollRptID.FIELD : ExecID.FIELD);
+        if (report.getHeader().isSetField(PossResend.FIELD) && taken.contains(reportId)) {
+            return; // As every firm must. A second copy without that flag is kept, and fails its test.
+        }
         if (report instanceof CollateralReport change) {
+            taken.add(reportId);
             balanceChanges.add(change.getString(Text.FIELD) + " " + change.getString(Quantity.FIELD) + " "
                     + change.getSymbol().getValue());
             reportNumbers.add(Long.valueOf(report.getString(SecondaryOrderID.FIELD)));
@@ -134,7 +144,8 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
             throw new UnsupportedMessageType();
         }
         reportNumbers.add(Long.valueOf(report.getString(SecondaryOrderID.FIELD)));
-        execIds.add(report.getString(ExecID.FIELD));
+        taken.add(reportId);
+        execIds.add(reportId);
         try {
             Thread.sleep(stallMillis.getAndSet(0));
         } catch (InterruptedException e) {

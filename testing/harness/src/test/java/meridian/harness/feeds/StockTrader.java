@@ -84,6 +84,12 @@ final class StockTrader extends TradersEngine {
         return this;
     }
 
+    /** In good order. */
+    void logOut() {
+        session.logout();
+        Await.until("a Logout", Duration.ofMinutes(1), () -> Await.unless(!session.isLoggedOn(), "heard " + heard));
+    }
+
     /** While it is not logged on, the engine numbers and stores the message, and sends it when it is asked to. */
     @Override
     void send(String fields) {

@@ -73,7 +73,7 @@ final class ClearingFirms {
         for (int count = dice.between(0, 4); count > 0; count--) {
             long connection = dice.oneIn(4) ? earlier : logon;
             if (dice.oneIn(2)) {
-                service(tape.start(new ReserveClearingNumberEncoder())
+                service(withReceipt(tape.start(new ReserveClearingNumberEncoder()), logon)
                         .sessionId(sessionId)
                         .token(dice.between(-1, 1) * tape.sequence)
                         .logon(connection)
@@ -87,9 +87,19 @@ final class ClearingFirms {
                         .heardOfLoss(world.newestVersion() >= 5 ? dice.flag(dice.oneIn(6)) : Flag.No)
                         .program(world.newestVersion() >= 5 ? dice.between(0, 12) : 0)
                         .engineTime(world.newestVersion() >= 5 && tape.sequence % 5 == 0 ? tape.sequence % 9_001 : 0)
+                        .clockLoss(world.newestVersion() >= 6 ? dice.spoilInt(dice.between(0, 9_000)) : 0)
                         .expected(dice.spoil((dice.oneIn(2) ? earlier : logon) + dice.between(-1, 2))));
             }
         }
+    }
+
+    private ReserveClearingNumberEncoder withReceipt(ReserveClearingNumberEncoder reservation, long logon) {
+        if (world.newestVersion() >= 6) {
+            reservation
+                    .confirmed(dice.oneIn(3) ? 0 : dice.spoil(logon + dice.between(-5, 3)))
+                    .furtherRepeats((short) dice.oneOf(0, 0, 0, 1, 2, 255));
+        }
+        return reservation;
     }
 
     /** Its front end may have seen neither the last Logon nor the present password. */

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.Flag;
@@ -68,15 +69,17 @@ final class Clearing {
         }
         String compId = compId(logon::senderCompId);
         if (compId == null || !(session.senderCompId.isEmpty() || session.senderCompId.equals(compId))) {
-            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, noticeFor(session, logon));
+            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, noticeFor(session, logon), false);
             return;
         }
         if (logon.fixesCompId() == Flag.Yes) {
             session.senderCompId = compId;
         }
 
+        boolean numbersFell = haveNumbersFallen(session, logon);
         session.received = logon.msgSeqNum() < 1 ? 0 : Math.min(session.received, logon.msgSeqNum() - 1);
-        accept(session, logon);
+        beginReceipts(session);
+        accept(session, logon, numbersFell);
     }
 
     void reserveNumber(ReserveClearingNumberDecoder reservation) {
@@ -85,17 +88,74 @@ final class Clearing {
             session.received = reservation.received() > (session.speaksFix ? session.received : 0)
                     ? reservation.received()
                     : session.received;
+            takeReceipt(session, reservation.confirmed());
         } else if (reservation.token() >= 0) {
             return;
         }
-        outputs.clearingNumberReserved(session, reservation.token());
+        if (reservation.token() == 0 && reservation.confirmed() > 0) {
+            return;
+        }
+        int count = reservation.token() < 0 ? 1 + reservation.furtherRepeats() : 1;
+        IntStream.range(0, count)
+                .forEach(index -> outputs.clearingNumberReserved(session, reservation.token() - index));
+        if (reservation.token() < 0 && venue.version >= 6) {
+            session.lastRepeat = session.clearingMessages;
+        }
+    }
+
+    private void beginReceipts(Session session) {
+        if (venue.version >= 6 && session.logon == 0) {
+            session.firstUnconfirmed = 1;
+        }
+    }
+
+    private void takeReceipt(Session session, long confirmed) {
+        if (venue.version >= 6 && session.resumeLimit == 0 && session.firstLostReport == 0) {
+            if (between(confirmed, Math.max(1, session.firstUnconfirmed), session.clearingMessages)) {
+                venue.count(Case.FIX_RECEIPT_TAKEN);
+                session.firstUnconfirmed = confirmed + 1;
+            }
+            if (!hasReportFrom(session, session.firstUnconfirmed)) {
+                session.firstUnconfirmed = session.clearingMessages + 1;
+            }
+        }
+    }
+
+    private static boolean hasReportFrom(Session session, long number) {
+        return session.clearingMessages - session.sinceLastReport >= number || session.lastRepeat >= number;
+    }
+
+    private static boolean haveNumbersFallen(Session session, ClearingLogonDecoder logon) {
+        return session.logon > 0 && (logon.msgSeqNum() <= 1 || logon.msgSeqNum() <= session.received);
+    }
+
+    private void resetNumbers(Session session, boolean isTested) {
+        long first = session.firstUnconfirmed == 0 ? session.origin + 2 : session.firstUnconfirmed;
+        if (venue.version >= 6 && hasReportFrom(session, first)) {
+            venue.count(Case.FIX_RESET_BEFORE_UNCONFIRMED_REPORTS);
+            session.firstUnconfirmed = first;
+            session.resetAt = session.clearingMessages + 1;
+            session.origin = Math.max(first - 2 - (isTested ? 1 : 0), 0);
+            if (isTested && first < 3) {
+                outputs.clearingNumberReserved(session, -2);
+                session.lastRepeat = session.clearingMessages;
+            }
+        } else {
+            session.resetAt = 0;
+            session.origin = session.clearingMessages;
+            if (isTested) {
+                outputs.clearingNumberReserved(session, 0);
+            }
+        }
     }
 
     void resume(ClearingResumeDecoder resume) {
         Session session = withReports(resume.sessionId());
         if (resume.engineTime() > 0) {
-            long lag = venue.nowNanos / 1_000_000 - resume.engineTime();
-            if (resume.expected() == session.logon && lag < session.logonLag) {
+            long lag = Math.min(
+                    venue.nowNanos / 1_000_000 - resume.engineTime(),
+                    session.logonLag + Math.max(resume.clockLoss(), 0));
+            if (resume.expected() == session.logon) {
                 session.setBack = within32Bits(session.setBack - (session.logonLag - lag));
                 session.logonLag = lag;
             }
@@ -188,21 +248,19 @@ final class Clearing {
                 && logon.msgSeqNum() > session.received;
         if (compId == null || !(resumes || logon.resets() == Flag.Yes)) {
             venue.count(Case.FIX_LOGON_REFUSED);
-            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, noticeFor(session, logon));
+            outputs.clearingLogonAnswered(session, logon.token(), Flag.No, noticeFor(session, logon), false);
             return;
         }
         session.senderCompId = compId;
+        beginReceipts(session);
         if (logon.resets() == Flag.Yes) {
             session.received = 0;
             session.resumeLimit = 0;
             session.reportsKept = 0;
             session.setBackBefore = 0;
-            session.origin = session.clearingMessages;
-            if (logon.tested() == Flag.Yes) {
-                outputs.clearingNumberReserved(session, 0);
-            }
+            resetNumbers(session, logon.tested() == Flag.Yes);
         }
-        accept(session, logon);
+        accept(session, logon, logon.resets() != Flag.Yes && haveNumbersFallen(session, logon));
     }
 
     private boolean refuseIfBarred(Session session, ClearingLogonDecoder logon) {
@@ -222,14 +280,14 @@ final class Clearing {
         } else {
             return false;
         }
-        outputs.clearingLogonAnswered(session, logon.token(), Flag.No, bar);
+        outputs.clearingLogonAnswered(session, logon.token(), Flag.No, bar, false);
         return true;
     }
 
     private boolean judgeOvertaken(Session session, ClearingLogonDecoder logon) {
         long sendingTime = logon.sendingTime();
         if (session.speaksFix && logon.resets() == Flag.Yes) {
-            return between(sendingTime, 1, session.logonSendingTime)
+            return (venue.version >= 6 ? session.logon > 0 : between(sendingTime, 1, session.logonSendingTime))
                     && logon.tested() != Flag.Yes
                     && noticeFor(session, logon) != LogonBar.HistoryLost;
         }
@@ -247,13 +305,13 @@ final class Clearing {
         return logon.firstUnseen() != 0 && session.speaksFix && session.firstLostReport != 0 ? notice : LogonBar.None;
     }
 
-    private void accept(Session session, ClearingLogonDecoder logon) {
+    private void accept(Session session, ClearingLogonDecoder logon, boolean numbersFell) {
         boolean isUnconfirmed = noticeFor(session, logon) == LogonBar.LossUnconfirmed;
         if (session.resumeLimit != 0 || (isUnconfirmed && logon.resets() != Flag.Yes)) {
             outputs.clearingNumberReserved(session, 0);
         }
         noteStep(session, logon, venue.nowNanos / 1_000_000 - logon.sendingTime());
-        outputs.clearingLogonAnswered(session, logon.token(), Flag.Yes, noticeFor(session, logon));
+        outputs.clearingLogonAnswered(session, logon.token(), Flag.Yes, noticeFor(session, logon), numbersFell);
         session.logon = session.clearingMessages;
         session.logonSendingTime = logon.sendingTime();
         session.overtakenLag = 0;

@@ -19,6 +19,7 @@ import meridian.protocol.sbe.NodeAliveDecoder;
 import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
+import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
@@ -44,7 +45,11 @@ final class Layouts {
                 ClearingLogonDecoder.resetsEncodingOffset(),
                 ClearingLogonDecoder.firstUnseenEncodingOffset());
         appended(MoveFundsDecoder.TEMPLATE_ID, MoveFundsDecoder.referenceEncodingOffset());
-        appended(ClearingResumeDecoder.TEMPLATE_ID, ClearingResumeDecoder.toldOfLossEncodingOffset());
+        appended(
+                ClearingResumeDecoder.TEMPLATE_ID,
+                ClearingResumeDecoder.toldOfLossEncodingOffset(),
+                ClearingResumeDecoder.clockLossEncodingOffset());
+        appended(ReserveClearingNumberDecoder.TEMPLATE_ID, ReserveClearingNumberDecoder.confirmedEncodingOffset());
         appended(SetInstrumentStatusDecoder.TEMPLATE_ID, SetInstrumentStatusDecoder.expectedStatusEncodingOffset());
         appended(SetLimitsDecoder.TEMPLATE_ID, SetLimitsDecoder.keepsLowerQuantityEncodingOffset());
         appended(AmendAccountDecoder.TEMPLATE_ID, AmendAccountDecoder.unchangedEncodingOffset());
@@ -92,6 +97,10 @@ final class Layouts {
 
     private static int inVersionFive(MessageFlyweight message) {
         return switch (message.sbeTemplateId()) {
+            case ReserveClearingNumberDecoder.TEMPLATE_ID -> ReserveClearingNumberDecoder.confirmedEncodingOffset();
+            case ClearingResumeDecoder.TEMPLATE_ID -> ClearingResumeDecoder.clockLossEncodingOffset();
+            case ClearingLogonAnsweredDecoder.TEMPLATE_ID ->
+                ClearingLogonAnsweredDecoder.firstUnconfirmedEncodingOffset();
             case RejectedDecoder.TEMPLATE_ID -> RejectedDecoder.finalForTagEncodingOffset();
             case MoveFundsDecoder.TEMPLATE_ID -> MoveFundsDecoder.referenceEncodingOffset();
             default -> message.sbeBlockLength();

@@ -35,6 +35,7 @@ final class Memory {
         long highestSessionId = 1;
 
         boolean fromVersionFive;
+        boolean fromVersionSix;
 
         long footprint() {
             return 650 * mostOrders
@@ -49,7 +50,7 @@ final class Memory {
                     + 256 * accounts
                     + 131_072 * (96 + assets + perpetuals)
                     + (fromVersionFive ? 200 : 168) * highestAccountId
-                    + (fromVersionFive ? 608 : 256) * highestSessionId;
+                    + (fromVersionSix ? 672 : fromVersionFive ? 608 : 256) * highestSessionId;
         }
 
         Counts copy() {
@@ -70,6 +71,7 @@ final class Memory {
             copy.highestAccountId = highestAccountId;
             copy.highestSessionId = highestSessionId;
             copy.fromVersionFive = fromVersionFive;
+            copy.fromVersionSix = fromVersionSix;
             return copy;
         }
     }
@@ -80,6 +82,7 @@ final class Memory {
 
     void onVersion(int version) {
         counts.fromVersionFive = version >= 5;
+        counts.fromVersionSix = version >= 6;
     }
 
     void onHeaps(IntStream announced) {

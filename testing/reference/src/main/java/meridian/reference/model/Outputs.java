@@ -509,7 +509,7 @@ final class Outputs {
         }
     }
 
-    void clearingLogonAnswered(Session session, long token, Flag accepted, LogonBar bar) {
+    void clearingLogonAnswered(Session session, long token, Flag accepted, LogonBar bar, boolean numbersFell) {
         tellEngine(
                 session,
                 new ClearingLogonAnsweredEncoder()
@@ -529,6 +529,10 @@ final class Outputs {
                         .senderCompId(session.senderCompId)
                         .origin(session.origin)
                         .bar(bar)
+                        .firstUnconfirmed(session.firstUnconfirmed)
+                        .resetAt(session.resetAt)
+                        .lastRepeat(session.lastRepeat)
+                        .numbersFell(numbersFell ? Flag.Yes : Flag.No)
                         .setBack(accepted == Flag.Yes ? session.setBack : 0)
                         .setBackBefore(accepted == Flag.Yes ? session.setBackBefore : 0));
     }

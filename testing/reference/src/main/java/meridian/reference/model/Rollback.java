@@ -44,6 +44,11 @@ final class Rollback {
 
     private void leaveVersionSix() {
         venue.count(Case.ROLLED_BACK_FROM_SIX);
+        venue.sessions.values().forEach(session -> {
+            session.firstUnconfirmed = 0;
+            session.resetAt = 0;
+            session.lastRepeat = 0;
+        });
     }
 
     private void leaveVersionFour() {

@@ -61,6 +61,9 @@ final class Session {
     long resumeLimit;
     long reportsKept;
     long origin;
+    long firstUnconfirmed;
+    long resetAt;
+    long lastRepeat;
     long firstLostReport;
     boolean toldOfLoss;
     long logonSendingTime;
