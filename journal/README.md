@@ -426,6 +426,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [880](880-no-debt-by-rounding.md) No debt by rounding
 - [881](881-one-ranking-of-the-orders-that-make-way.md) One ranking of the orders that make way
 - [882](882-the-widest-price-that-an-account-can-afford.md) The widest price that an account can afford
+- [890](890-fix-delivery-by-receipts.md) FIX delivery goes by receipts
+- [891](891-an-engines-clock-by-round-trips.md) An engine's clock is judged by round trips alone
 - [900](900-where-a-record-ends.md) Where a record ends
 - [901](901-keys-share-a-connection-for-queries.md) Keys share a connection for queries
 - [902](902-totals-of-an-orders-fills.md) Totals of an order's fills
@@ -462,7 +464,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X42](bugs/X42-two-silent-addresses-delay-a-stock-engine.md) Two silent addresses make a stock engine's drop copy late
 - [X44](bugs/X44-tests-that-failed-once.md) Some tests have failed once on a starved machine
 - [CY2](bugs/CY2-an-old-web-server-and-a-new-reason.md) A web server of 0.4.0 cannot read a reason of version 5
-- [FY3](bugs/FY3-a-repeat-that-an-absent-archive-has-is-skipped.md) A repeat that only an absent archive has is gap-filled
 
 ### Partly fixed
 
@@ -474,7 +475,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [C1, C3, K26, K27](bugs/C1-the-workloads-at-full-size-were-late.md) At full size, overloads and failovers gave waits of up to 13 s
 - [C2, P19](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
 - [C5](bugs/C5-two-witnesses-out-at-once.md) With two of three witnesses out at once, trading stops until one has caught up
-- [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
 - [F12](bugs/F12-parallel-guesses.md) the limit of one wrong password a second did not hold over parallel connections
 - [K17](bugs/K17-strangers-displaced-honest-logins.md) Strangers could delay or displace honest logins
 - [K18](bugs/K18-open-interest-can-be-squatted-on.md) A hedged pair can fill a book's limit of open interest, and keep others from opening positions
@@ -502,13 +502,22 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X40](bugs/X40-closing-orders-are-shed.md) Closing orders are shed beyond capacity
 - [Z9](bugs/Z9-a-halted-book-refused-cancels.md) A halted book refused single cancels
 - [RR1](bugs/RR1-a-private-stream-is-silently-behind.md) An account's WebSocket stream could be behind without limit, and said nothing
-- [BC1](bugs/BC1-a-logon-held-up-in-the-network-resets-its-session.md) A Logon that is held up in the network still resets its session
 - [KD2](bugs/KD2-the-new-column-waited-behind-a-dump.md) The history's new column waited behind a dump, and blocked every reader
 - [X30](bugs/X30-a-gap-at-a-front-end-for-feeds.md) A front end for feeds once had a gap, and sent its subscribers away
 - [L1](bugs/L1-a-move-takes-five-round-trips.md) Two tests of slow front ends had been weakened, and one still cannot have its old limit
 
 ### Fixed
 
+- [KN4](bugs/KN4-a-fast-clock-let-late-fix-orders-execute.md) A fast clock let late FIX orders execute
+- [KN5](bugs/KN5-a-fix-reset-dropped-unread-fills.md) A FIX reset dropped unread fills
+- [KN6](bugs/KN6-one-early-stamp-made-fresh-resends-stale.md) One early stamp made fresh resends stale
+- [PC3](bugs/PC3-a-fix-close-opened-a-position.md) A FIX order that said "close" opened a position
+- [PC4](bugs/PC4-an-offset-was-taken-for-utc.md) An ExpireTime with an offset was taken for UTC
+- [PC9](bugs/PC9-a-leap-second-was-refused.md) A cancel in a leap second was refused
+- [PC10](bugs/PC10-a-reset-within-a-connection-ended-it.md) A reset within a FIX connection ended it
+- [FY3](bugs/FY3-a-repeat-that-an-absent-archive-has-is-skipped.md) A repeat that only an absent archive has is gap-filled
+- [F3](bugs/F3-a-rejected-report-was-lost.md) A report that a firm's engine rejected was lost, and the venue said nothing
+- [BC1](bugs/BC1-a-logon-held-up-in-the-network-resets-its-session.md) A Logon that is held up in the network still resets its session
 - [KN1](bugs/KN1-rounding-overdrew-an-empty-fund.md) Rounding overdrew an empty fund, and stopped every withdrawal
 - [HL1](bugs/HL1-market-orders-failed-at-high-leverage.md) Market orders and stop-losses failed on a book of high leverage
 - [RZ1](bugs/RZ1-a-plain-stop-cancelled-a-stop-loss.md) A stop that was not reduce-only cancelled a stop-loss that was
