@@ -243,7 +243,7 @@ class FixOrdersTest {
         try (ScriptedTrader alice = new ScriptedTrader(frontEnds.get(0), newTrader(), "34=1")) {
             int number = 1;
             for (String fields : List.of("15=EUR", "15=BTC", "15=USD|167=FOR", "15=USD|460=4", "55=BTC-PERP|15=EUR")) {
-                alice.send("35=D|34=" + ++number + "|11=a" + BUY + "|" + fields);
+                alice.send("35=D|34=" + ++number + "|11=" + number + BUY + "|" + fields);
                 assertThat(nextReport(alice)).as(fields).containsAllEntriesOf(TradersEngine.parse("150=8|103=11"));
             }
             for (String fields : List.of("15=USD", "15=ETH", "15=ETH|167=FOR", "55=BTC-PERP|15=BTC")) {
