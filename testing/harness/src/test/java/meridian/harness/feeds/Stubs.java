@@ -25,7 +25,7 @@ final class Stubs {
             case "clock" -> clock;
             case "admin" -> admin;
             case "finalVersion" -> KnownVersions.ALL.newest();
-            case "standsBy" -> false;
+            case "standsBy", "isSiteStranded" -> false;
             case "incarnation" -> incarnation;
             case "tickets", "site" -> InvocationHandler.invokeDefault(proxy, method, arguments);
             default -> throw new UnsupportedOperationException(method.getName());
