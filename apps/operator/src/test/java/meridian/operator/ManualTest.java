@@ -52,7 +52,7 @@ class ManualTest {
 
     @Test
     void everyCommandAndOptionExists() throws IOException {
-        List<String> ofTheTestTools = List.of("bench", "chaos", "load");
+        List<String> ofTheTestTools = List.of("bench", "chaos", "compare", "load");
         List<String> unknown = new ArrayList<>();
         for (Path page : pages()) {
             for (MatchResult line : find(COMMAND, page)) {

@@ -9,6 +9,7 @@ import java.time.LocalTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import meridian.harness.differential.Comparison;
 import meridian.harness.load.LoadGenerator;
 import meridian.harness.load.RunClock;
 import meridian.harness.machines.Bundle;
@@ -155,11 +156,24 @@ public final class Bench {
                     workspace.evidence(),
                     workspace.logs()));
             String operatorPassword = Passwords.beside(clusterFile).of(Market.OPERATOR_SESSION);
-            Report report = new Run(workload, workspace, testbed, load, options, this::progress)
+            Run.Result result = new Run(workload, workspace, testbed, load, options, this::progress)
                     .perform(operatorPassword, Setup.of(testbed.cluster().config(), this::unusualFlags));
-            publish(report, workspace);
-            return report;
+            publish(result.report(), workspace);
+            if (result.firstWrongRecord().isPresent()) {
+                explain(result.firstWrongRecord().getAsLong(), workspace);
+            }
+            return result.report();
         }
+    }
+
+    /** The checker keeps only digests of the model's output, so both sides' output has to be made again. */
+    private void explain(long wrongRecord, Workspace workspace) throws IOException {
+        progress("the earliest wrong record is %,d; giving the sequence to the core and the model up to there"
+                .formatted(wrongRecord));
+        String description =
+                Comparison.of(workspace.keptSequence(), wrongRecord).description();
+        Files.writeString(workspace.logs().resolve("first-wrong-record.txt"), description);
+        out.print(description);
     }
 
     /** On a list of machines, each of the load's gets as many. */

@@ -26,7 +26,7 @@ public final class BenchOptions {
 
     // Keeps logs to study a run that passed; there is no gain to measure, and no journal entry. It is off because a
     // failed run keeps its logs anyway, and the rest would pile up. Turn it on to compare two runs.
-    @Option(names = "--keep", description = "Keep the nodes' logs even if the run passes.")
+    @Option(names = "--keep", description = "Keep the nodes' logs and the sequence even if the run passes.")
     boolean keep;
 
     // Ends a long run sooner: at peak the check otherwise takes nearly as long again as the phases. It is off because

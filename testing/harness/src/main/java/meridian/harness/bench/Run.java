@@ -1,10 +1,12 @@
 package meridian.harness.bench;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -83,9 +85,12 @@ final class Run {
         timeline = new Timeline(workload.phases());
     }
 
-    Report perform(String operatorPassword, Setup setup) throws Exception {
+    /** @param firstWrongRecord as in {@link Verdict} */
+    record Result(Report report, OptionalLong firstWrongRecord) {}
+
+    Result perform(String operatorPassword, Setup setup) throws Exception {
         try (Checker checker = new Checker(workspace.evidence(), workload.audience() > 0, workload.accounts());
-                SequenceCopy sequence = new SequenceCopy(this::peerNetwork, relays(), workspace.evidence(), checker)) {
+                SequenceCopy sequence = new SequenceCopy(this::peerNetwork, relays(), workspace.sequence(), checker)) {
             Observations seen = trade(operatorPassword, sequence);
             Summary.ofPhases(new Figures(timeline, seen.measurements()).phases())
                     .lines()
@@ -93,9 +98,25 @@ final class Run {
             workspace.stopProcesses();
             progress.accept(
                     String.format("checking %,d records", seen.evidence().drainedThrough()));
+            Verdict verdict = judge(checker, sequence, seen);
+            return new Result(seen.report(workload, setup, testbed, verdict), verdict.firstWrongRecord());
+        }
+    }
+
+    /** The sequence is kept if something was wrong, and also if the checker itself fails on it. */
+    private Verdict judge(Checker checker, SequenceCopy sequence, Observations seen)
+            throws IOException, InterruptedException {
+        boolean keeps = true;
+        try {
             sequence.finishChecking();
             Verdict verdict = checker.judge(seen.evidence());
-            return seen.report(workload, setup, testbed, verdict);
+            keeps = options.keep || verdict.hasMoreThanLateness();
+            return verdict;
+        } finally {
+            if (keeps) {
+                workspace.sequence().moveTo(workspace.keptSequence());
+                progress.accept("the sequence is kept in " + workspace.keptSequence());
+            }
         }
     }
 

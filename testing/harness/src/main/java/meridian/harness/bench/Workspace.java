@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.stream.Stream;
+import meridian.harness.watch.SequenceFiles;
 import meridian.harness.workload.Workload;
 import meridian.operator.local.Directories;
 import org.agrona.CloseHelper;
@@ -16,8 +17,8 @@ import org.agrona.CloseHelper;
 /** A run's directories and processes, which are cleared away however it ends. Only logs can outlast it. */
 final class Workspace implements AutoCloseable {
     private static final Path MEMORY = Path.of("/dev/shm");
-    private static final long EVIDENCE_BYTES_PER_MESSAGE = 400;
-    private static final long EVIDENCE_BYTES_PER_HISTORY_MESSAGE = 100;
+    private static final long EVIDENCE_BYTES_PER_MESSAGE = 450;
+    private static final long EVIDENCE_BYTES_PER_HISTORY_MESSAGE = 150;
 
     private final Path directory;
     private final Path evidence;
@@ -46,6 +47,14 @@ final class Workspace implements AutoCloseable {
 
     Path evidence() {
         return evidence;
+    }
+
+    SequenceFiles sequence() {
+        return new SequenceFiles(evidence);
+    }
+
+    Path keptSequence() {
+        return logs().resolve("sequence");
     }
 
     Path logs() {

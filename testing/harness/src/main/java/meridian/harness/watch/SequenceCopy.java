@@ -37,7 +37,7 @@ public final class SequenceCopy implements AutoCloseable {
     private static final long POLL_INTERVAL_NANOS = 5_000_000;
     private static final long PATIENCE_NANOS = 60_000_000_000L;
 
-    private final Path directory;
+    private final SequenceFiles copy;
     private final RecordHandler votes;
     private final RecordCursor copied = new RecordCursor();
     private final ExecutorService threads = Executors.newFixedThreadPool(2, new Daemons("sequence-copy"));
@@ -53,8 +53,9 @@ public final class SequenceCopy implements AutoCloseable {
     private OutputStream out;
     private int fileBytes;
 
-    public SequenceCopy(Supplier<Network> networks, List<InetSocketAddress> relays, Path directory, Checker checker) {
-        this.directory = directory;
+    public SequenceCopy(
+            Supplier<Network> networks, List<InetSocketAddress> relays, SequenceFiles copy, Checker checker) {
+        this.copy = copy;
         votes = checker.votes();
         copying = threads.submit(() -> copy(networks, relays));
         checking = threads.submit(() -> check(checker));
@@ -104,7 +105,7 @@ public final class SequenceCopy implements AutoCloseable {
         copied.open(block, block.firstSequence()).deliver(votes, Long.MAX_VALUE);
         try {
             if (out == null) {
-                file = directory.resolve("sequence-" + block.firstSequence());
+                file = copy.startingAt(block.firstSequence());
                 out = new BufferedOutputStream(Files.newOutputStream(file), 256 << 10);
             }
             out.write(block.buffer().byteArray(), block.offset(), block.length());
@@ -126,16 +127,9 @@ public final class SequenceCopy implements AutoCloseable {
         }
     }
 
-    private Void check(RecordHandler checker) throws IOException, InterruptedException, ExecutionException {
-        Block block = new Block();
-        RecordCursor records = new RecordCursor();
+    private Void check(RecordHandler checker) throws IOException, InterruptedException {
         for (Optional<Path> next = files.take(); next.isPresent(); next = files.take()) {
-            byte[] blocks = Files.readAllBytes(next.get());
-            Files.delete(next.get());
-            for (int offset = 0; offset < blocks.length; offset += block.length()) {
-                mayCheck.get();
-                records.open(block.wrap(blocks, offset), block.firstSequence()).deliver(checker, Long.MAX_VALUE);
-            }
+            SequenceFiles.play(next.get(), checker, () -> mayCheck.join());
         }
         return null;
     }
@@ -150,6 +144,7 @@ public final class SequenceCopy implements AutoCloseable {
 
     @Override
     public void close() {
+        mayCheck.cancel(false);
         mayCheck = CompletableFuture.failedFuture(new CancellationException());
         threads.shutdownNow();
     }

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
+import meridian.harness.differential.Comparison;
 import meridian.harness.workload.Miniatures;
 import meridian.operator.Main;
 import org.junit.jupiter.api.Test;
@@ -117,6 +119,7 @@ class BenchTest {
                         workload.toString(),
                         "--report=" + json,
                         "--cores=2",
+                        "--keep",
                         "--data=" + directory.resolve("data"));
 
         JsonNode report = new ObjectMapper().readTree(json.toFile());
@@ -141,5 +144,10 @@ class BenchTest {
         // Only 120 connected accounts are leveraged, so the rest are offline.
         assertThat(report.at("/liquidation_lag_us/sampled").asLong()).isGreaterThan(900);
         assertThat(report.at("/liquidation_lag_us/p50").asLong()).isPositive();
+        try (Stream<Path> runs = Files.list(directory.resolve("data"))) {
+            Path sequence = runs.findAny().orElseThrow().resolve("logs/sequence");
+            assertThat(Comparison.of(sequence, 20_000).description())
+                    .startsWith("The core and the model agree up to and including record 20,000.");
+        }
     }
 }

@@ -120,6 +120,7 @@ public final class Checker implements RecordHandler, AutoCloseable {
         return new Verdict(
                 violations.inWords(),
                 violations.counts(),
+                violations.firstWrongRecord(),
                 trial.sent.sum(),
                 trial.unanswered.sum(),
                 trial.shed.sum(),

@@ -85,7 +85,8 @@ final class Executions {
             int key = Stamp.detail(stamp) & (1 << KEY_BITS) - 1;
             concerned[id] |= (byte) party.bit();
             if ((heard.get(id) & party.bit()) == 0 && audience.wasListening(party, key, Stamp.sequence(stamp))) {
-                violations.add(Kind.EXECUTION, "%s (%d) never heard of execution %d", party, key, id);
+                violations.addAt(
+                        Stamp.sequence(stamp), Kind.EXECUTION, "%s (%d) never heard of execution %d", party, key, id);
             }
         }
         long count = 0;

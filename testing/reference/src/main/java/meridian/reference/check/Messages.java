@@ -25,6 +25,7 @@ import meridian.protocol.sbe.FixOrderReportDecoder;
 import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.InstrumentAmendedDecoder;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
+import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.LoggedOutDecoder;
@@ -103,6 +104,7 @@ public final class Messages {
             OrderReplacedDecoder::new,
             MassCancelledDecoder::new,
             DoneDecoder::new,
+            LiquidateDecoder::new,
             LiquidatedDecoder::new,
             BalanceChangedDecoder::new,
             PositionChangedDecoder::new,

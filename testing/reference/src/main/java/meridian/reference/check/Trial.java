@@ -42,8 +42,14 @@ final class Trial {
         }
         long stamp = stamps.get(number);
         if (Stamp.detail(stamp) != digest) {
-            violations.add(
-                    kind, "number %d of %s, from record %d, is not %s", number, whose, Stamp.sequence(stamp), message);
+            violations.addAt(
+                    Stamp.sequence(stamp),
+                    kind,
+                    "number %d of %s, from record %d, is not %s",
+                    number,
+                    whose,
+                    Stamp.sequence(stamp),
+                    message);
         }
         return Stamp.detail(stamp) == digest;
     }
@@ -94,7 +100,8 @@ final class Trial {
                     number = numbers.nextClearBit(number + 1)) {
                 long stamp = stamps.get(number);
                 if (Stamp.sequence(stamp) <= throughSequence && Stamp.detail(stamp) != Stamp.NO_REPORT) {
-                    violations.add(
+                    violations.addAt(
+                            Stamp.sequence(stamp),
                             kind,
                             "%s %d of session %d, from record %d",
                             complaint,

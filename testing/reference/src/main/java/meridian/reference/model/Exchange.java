@@ -277,6 +277,11 @@ public final class Exchange implements RecordHandler {
         return venue.memory.footprint();
     }
 
+    /** Whether the witnesses have voted to reject the record that was applied last. */
+    public boolean rejectedLastRecord() {
+        return venue.isRejected;
+    }
+
     public long timelineId() {
         return venue.timelineId;
     }

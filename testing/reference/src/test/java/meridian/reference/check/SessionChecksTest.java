@@ -69,6 +69,21 @@ class SessionChecksTest extends PlantedBugs {
     }
 
     @Test
+    void ofManyWrongResponsesTheEarliestAreNamed() throws IOException {
+        List<Seen> fills = run.all(event -> event.template() == OrderFilledDecoder.TEMPLATE_ID);
+        List<Seen> wrong = fills.subList(fills.size() / 2, fills.size());
+        wrong.forEach(fill -> addOne(fill, OrderFilledDecoder.feeEncodingOffset()));
+
+        Verdict verdict = run.judge(directory);
+
+        assertThat(verdict.firstWrongRecord()).hasValue(wrong.get(0).sequence);
+        assertThat(verdict.hasMoreThanLateness()).isTrue();
+        assertThat(verdict.violations().subList(0, 5))
+                .map(line -> Long.valueOf(line.replaceFirst(".*from record (\\d+),.*", "$1")))
+                .isEqualTo(wrong.stream().limit(5).map(fill -> fill.sequence).toList());
+    }
+
+    @Test
     void aResponseDeliveredTwice() throws IOException {
         run.repeat(run.some(OrderAcceptedDecoder.TEMPLATE_ID));
         expect(Kind.WRONG_RESPONSE, "OrderAccepted");

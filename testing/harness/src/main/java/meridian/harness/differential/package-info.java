@@ -1,0 +1,2 @@
+/** Holds the core against the reference model, record by record. */
+package meridian.harness.differential;
