@@ -73,6 +73,20 @@ class DeleveragingLinesTest {
         assertThat(bankrupt.size()).isZero();
     }
 
+    @Test
+    void itIsTheOldestThatGoesEvenIfANewerNameIsAheadOfIt() {
+        propose(whale, 8, second, 1);
+        propose(whale, 8, first, 1);
+        // These displace the two names of line 7, and one more.
+        for (int left = 32_767; left > 0; left -= Integer.SIZE) {
+            propose(whale, 100 + left, third, Math.min(left, Integer.SIZE));
+        }
+
+        propose(bankrupt, 8, third, 1);
+
+        assertThat(List.of(first.size(), second.size(), third.size())).containsExactly(0L, -6L, -2L);
+    }
+
     /** Holders rank by their IDs. */
     private void propose(Trader account, long line, Trader named, int times) {
         LiquidateEncoder proposal = send.write(new LiquidateEncoder()::wrapAndApplyHeader)

@@ -5,18 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import meridian.core.Core;
-import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordKind;
@@ -56,9 +52,8 @@ final class Duel {
     /** Chooses the records that are rejected, and those after which the core is restored. */
     private final SplittableRandom chance;
 
-    private final List<Output> fromModel = new ArrayList<>();
-    private final List<Output> fromCore = new ArrayList<>();
-    private final OutputHandler coreOutput = collectInto(fromCore);
+    private final Outputs outputs = new Outputs();
+    private final OutputHandler coreOutput = Output.collectInto(outputs.ofCore);
     private final SequenceGenerator generator;
     private final Exchange model;
     /** Runs from the first record on, to show that restoring the other from snapshots leaves no trace in its chain. */
@@ -66,30 +61,12 @@ final class Duel {
 
     private Core core = new Core(coreOutput);
 
-    private record Output(Channel channel, int key, long number, UnsafeBuffer message) {
-        /** Only the order within a stream is defined, and sorting is stable. */
-        static final Comparator<Output> BY_STREAM =
-                Comparator.comparing(Output::channel).thenComparingInt(Output::key);
-
-        boolean sameAs(Output other) {
-            return channel == other.channel
-                    && key == other.key
-                    && number == other.number
-                    && Arrays.equals(message.byteArray(), other.message.byteArray());
-        }
-
-        @Override
-        public String toString() {
-            return channel + " " + key + " #" + number + " " + Messages.describe(message);
-        }
-    }
-
     Duel(long seed, Set<Feature> features) {
         versionFour = !features.isEmpty();
         chance = new SplittableRandom(seed);
         this.seed = seed;
         generator = new SequenceGenerator(seed, true, features, this::onRecord);
-        model = new Exchange(collectInto(fromModel));
+        model = new Exchange(Output.collectInto(outputs.ofModel));
     }
 
     void run(int wanted) {
@@ -99,7 +76,6 @@ final class Duel {
             assertThat(model.unbackedMoney())
                     .as("seed %d: unbacked money", seed)
                     .isEmpty();
-            assertThat(core.footprintBytes()).as("seed %d: the footprint", seed).isEqualTo(model.footprintBytes());
             assertThat(IntStream.of(core.control().witnesses()).boxed())
                     .as("seed %d: the witnesses", seed)
                     .containsExactlyInAnyOrderElementsOf(model.witnesses());
@@ -149,7 +125,7 @@ final class Duel {
             int offset,
             int length) {
         Supplier<String> where = () -> "seed %d, record %d, %s from %d: %s"
-                .formatted(seed, sequence, kind, writerId, Messages.describe(copy(payload, offset, length)));
+                .formatted(seed, sequence, kind, writerId, Messages.describe(Output.copy(payload, offset, length)));
         records = sequence;
         if (versionFour
                 && sequence > OPENING_RECORDS
@@ -171,8 +147,7 @@ final class Duel {
                                 offset + Envelope.HEADER_BYTES + TimelineStartedDecoder.timelineIdEncodingOffset()));
             }
         }
-        fromModel.clear();
-        fromCore.clear();
+        outputs.clear();
         try {
             model.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
             core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
@@ -182,21 +157,21 @@ final class Duel {
         }
         if (sequence >= TRACE_FROM) {
             System.out.println(where.get());
-            fromModel.forEach(output -> System.out.println("    " + output));
+            outputs.ofModel.forEach(output -> System.out.println("    " + output));
         }
-        fromModel.sort(Output.BY_STREAM);
-        fromCore.sort(Output.BY_STREAM);
-        for (int index = 0; index < Math.max(fromModel.size(), fromCore.size()); index++) {
-            Output expected = index < fromModel.size() ? fromModel.get(index) : null;
-            Output actual = index < fromCore.size() ? fromCore.get(index) : null;
-            if (expected == null || actual == null || !expected.sameAs(actual)) {
-                throw new AssertionError("%s%n  model: %s%n  core:  %s".formatted(where.get(), expected, actual));
-            }
-            generator.onOutput(
-                    expected.channel, expected.key, expected.number, expected.message, 0, expected.message.capacity());
-            note(expected.message);
+        outputs.firstDifference().ifPresent(pair -> {
+            throw new AssertionError("%s%n%s".formatted(where.get(), pair));
+        });
+        if (core.footprintBytes() != model.footprintBytes()) {
+            throw new AssertionError("%s%n  the model's footprint is %d, and the core's %d"
+                    .formatted(where.get(), model.footprintBytes(), core.footprintBytes()));
         }
-        if (versionFour && chance.nextDouble() * RESTORE_ONE_IN < Math.min(2_000, fromCore.size())) {
+        for (Output output : outputs.ofModel) {
+            UnsafeBuffer message = output.message();
+            generator.onOutput(output.channel(), output.key(), output.number(), message, 0, message.capacity());
+            note(message);
+        }
+        if (versionFour && chance.nextDouble() * RESTORE_ONE_IN < Math.min(2_000, outputs.ofCore.size())) {
             restore();
         }
     }
@@ -214,16 +189,5 @@ final class Duel {
 
     private void count(Enum<?> outcome) {
         reached.merge(outcome, 1L, Long::sum);
-    }
-
-    private static OutputHandler collectInto(List<Output> outputs) {
-        return (channel, key, number, message, offset, length) ->
-                outputs.add(new Output(channel, key, number, copy(message, offset, length)));
-    }
-
-    private static UnsafeBuffer copy(DirectBuffer source, int offset, int length) {
-        byte[] bytes = new byte[length];
-        source.getBytes(offset, bytes);
-        return new UnsafeBuffer(bytes);
     }
 }

@@ -167,6 +167,9 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(Feature.AUCTIONS, 1, unspoiled(2, backlogs::largeAuction));
         if (world.newestVersion() >= 5) {
             weigh(Feature.AUCTIONS, 1, unspoiled(2, backlogs::reduceACrossedPostOnlyOrder));
+            Overloads overloads = new Overloads(dice, world, tape, listings, operators, traders, nodes);
+            weigh(1, unspoiled(3, overloads::squeeze));
+            weigh(1, unspoiled(8, overloads::tooManyForOneRecord));
         }
         FixEngines engines = new FixEngines(dice, world, tape, new ClearingFirms(dice, world, tape), orders);
         weigh(Feature.FIX, 1_200, engines::act);

@@ -59,6 +59,7 @@ final class Governance {
         venue.finalVersion = venue.version;
         venue.rules = known(genesis.rules());
         venue.sessions.put(1, new Session(1, SessionKind.Operator, null, false, 0, 1, 0));
+        venue.memory.apply(next -> next.highestSessionId = 1);
         venue.sessions.get(1).setCredential(genesis::credential);
         replaceWitnesses(genesis::witnesses);
     }

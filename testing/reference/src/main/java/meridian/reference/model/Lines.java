@@ -28,7 +28,7 @@ final class Lines {
             boolean joins = ((proposal.joining() >>> index) & 1) == 1;
             Account account = joins ? venue.accounts.get(proposal.counterparties(index)) : null;
             if (account != null && account.position(instrument).size != 0) {
-                join(new Name(++joined, proposal.line(), place(proposal, index), account));
+                join(venue, new Name(++joined, proposal.line(), place(proposal, index), account));
             }
         }
     }
@@ -44,10 +44,7 @@ final class Lines {
     }
 
     void removeFirst(long line) {
-        byAge.remove(byLine.get(line).pollFirst());
-        if (byLine.get(line).isEmpty()) {
-            byLine.remove(line);
-        }
+        remove(byLine.get(line).first());
     }
 
     void forget() {
@@ -55,9 +52,19 @@ final class Lines {
         byLine.clear();
     }
 
-    private void join(Name name) {
+    private void remove(Name name) {
+        byAge.remove(name);
+        byLine.get(name.line()).remove(name);
+        if (byLine.get(name.line()).isEmpty()) {
+            byLine.remove(name.line());
+        }
+    }
+
+    private void join(Venue venue, Name name) {
         if (byAge.size() == MAX_NAMES) {
-            removeFirst(byAge.iterator().next().line());
+            Name oldest = byAge.iterator().next();
+            venue.countIf(!oldest.equals(byLine.get(oldest.line()).first()), Case.NAME_FORGOTTEN_FROM_MIDDLE_OF_LINE);
+            remove(oldest);
         }
         byAge.add(name);
         byLine.computeIfAbsent(

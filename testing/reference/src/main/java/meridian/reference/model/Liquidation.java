@@ -301,6 +301,7 @@ final class Liquidation {
             long wanted = order.open == 0 ? 0 : wanted(order, order.instrument.mark());
             Account first = venue.lines.first(line, belowPlace);
             if (wanted == 0 || first == null || work >= most) {
+                venue.countIf(wanted > 0 && first != null, Case.LINE_OUT_OF_TURNS);
                 return work;
             }
             Position position = first.position(order.instrument);
@@ -327,6 +328,7 @@ final class Liquidation {
             venue.count(Case.LARGEST_HOLDER_DELEVERAGED);
             deleverage(largest, order, Math.min(largest.position(instrument).opposite(side), wanted), room);
         }
+        venue.count(Case.LARGEST_HOLDERS_OUT_OF_TURNS);
     }
 
     private long room(Account account, Position position) {

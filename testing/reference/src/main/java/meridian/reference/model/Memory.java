@@ -31,8 +31,7 @@ final class Memory {
         long assets;
         long perpetuals;
         long highestAccountId;
-        /** Genesis opens session 1 before any request can ask. */
-        long highestSessionId = 1;
+        long highestSessionId;
 
         boolean fromVersionFive;
         boolean fromVersionSix;
