@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 from collections import defaultdict, deque
+from collections.abc import Sequence
 
 from codec import Message
 from market import FIX_SESSIONS, SERIAL_STEP
@@ -36,8 +37,14 @@ def check_fix(record: Record, once: Once) -> None:
         serials = set(map(serial_of, requests))
         truth = [description(change) for change in once.changes if change.serial in serials]
         heard = [told(report) for report in reports if report.get("150") in CHANGES]
-        record.expect(heard == truth, "wrong-report", session, len(heard), "of", len(truth), [pair for pair in zip(heard, truth) if pair[0] != pair[1]][:1])
+        check_reports(record, session, heard, truth)
         check_answers(record, once, deque(requests), reports)
+
+
+def check_reports(record: Record, session: int, heard: Sequence[object], truth: Sequence[object]) -> None:
+    """An engine that left before the venue had caught up has heard too little, but nothing wrong."""
+    differing = [pair for pair in zip(heard, [*truth, "nothing"]) if pair[0] != pair[1]]
+    record.expect(heard == truth, "wrong-report" if differing else "reports-short", session, len(heard), "of", len(truth), differing[:1])
 
 
 def numbered(record: Record, session: int) -> list[Message]:

@@ -105,7 +105,8 @@ class WebAnswers:
 
         start = max(range(latest_start, -1, -1), key=matching)
         end = start + (count := matching(start))
-        self.record.expect(count == len(items) and (end == len(truth) or "closed" in entries[-1]["message"]), "stream-gap", name, "after", count, "items,",
+        is_right, is_whole = count == len(items), end == len(truth) or "closed" in entries[-1]["message"]
+        self.record.expect(is_right and is_whole, "stream-short" if is_right else "stream-gap", name, "after", count, "items,",
                            self.record.where(told[count - 1][0] if count else entries[0]["at"]), "has", items[count:count + 4], "for", truth[end:end + 4])
         for change, (at, _) in zip(changes[start:end], told):
             due = max(change.message["time"], entries[0]["at"])
