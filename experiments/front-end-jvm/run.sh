@@ -22,5 +22,5 @@ for variant in ${VARIANTS:-zgc serial g1 zgc-no-traps}; do
     awk '{ sum += $1 } END { printf "%d pauses, %.0f ms in all, longest %.1f ms", NR, sum / 1e6, $1 / 1e6 }')
   jq -r --arg variant "$variant" --arg pauses "$pauses" '"\($variant): \($pauses); \(.cpu_cores.orders) cores, \(.max_rss_mb.orders) MB;"
     + " p50 \(.latency_us.p50) us, p99 \(.latency_us.p99) us; after the kill, worst wait \(.faults[0].worst_wait_ms) ms and"
-    + " ready in \(.faults[0].caught_up_ms) ms; \(.violations | length) violations"' report.json
+    + " ready in \(.faults[0].caught_up_ms) ms; violations \(.violation_counts)"' report.json
 done

@@ -119,10 +119,11 @@ public final class Summary {
         }
     }
 
+    /** It names the kinds of violation, since it is often all that a script keeps of a run. */
     public static String headline(Report report) {
         return String.format(
                 Locale.ROOT,
-                "%s %s: %d violations, %d unanswered, %s, p99 %d us, worst wait %d ms%s",
+                "%s %s: %d violations%s, %d unanswered, %s, p99 %d us, worst wait %d ms%s",
                 report.keptThePromises()
                         ? passedOrMissed(report.missed())
                         : isInconclusive(report) ? "NOT SHOWN" : "FAILED",
@@ -130,6 +131,7 @@ public final class Summary {
                 report.violationCounts().values().stream()
                         .mapToLong(Long::longValue)
                         .sum(),
+                report.violationCounts().isEmpty() ? "" : " (" + list(report.violationCounts()) + ")",
                 report.unanswered(),
                 shedShare(report.shed(), report.sent()),
                 report.latencyUs().p99(),
