@@ -48,8 +48,7 @@ class WebAnswersTest {
     }
 
     @Test
-    @ExpectedToFail("X17: the second is the same as a replay in every byte")
-    void likeOrdersOfOneMillisecondBothCount() throws Exception {
+    void likeOrdersOfOneMillisecondMakeOneOrderForEachAcceptance() throws Exception {
         ccxt.run("like-orders.test.js");
     }
 
