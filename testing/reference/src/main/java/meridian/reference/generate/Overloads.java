@@ -88,6 +88,63 @@ final class Overloads {
         operators.setStatus(market, InstrumentStatus.Delisted);
     }
 
+    /** While the risk replicas are behind, more accounts fail than one roll call examines, or has the time for. */
+    void crashWithoutRisk() {
+        Market market = new Market(true);
+        if (!listings.list(market)) {
+            return;
+        }
+        Trader holder = operators.openUnlimited(market.notional(1_000_000));
+        nodes.riskAlive();
+        nodes.jump(market, 0);
+        traders.place(holder, market, Side.Sell, TimeInForce.GoodTillCancel, market.mid, 100_000);
+        for (int count = dice.oneOf(400, 1_050); count > 0; count--) {
+            Trader gambler = operators.openUnlimited(market.notional(10, dice.between(1_050, 1_400)));
+            traders.place(gambler, market, Side.Buy, TimeInForce.ImmediateOrCancel, market.mid, 10);
+        }
+        nodes.silenceRisk();
+        nodes.jump(market, -dice.oneOf(1_200, 2_500));
+        for (int count = 0; count < 10; count++) {
+            traders.pause(dice.oneOf(0, 0, 10, 125));
+            if (dice.oneIn(4)) {
+                tape.sendEmpty(RecordKind.TICK, 0);
+            } else {
+                tape.send(
+                        RecordKind.SERVICE,
+                        1,
+                        tape.start(new LiquidateEncoder()).accountId(-1));
+            }
+        }
+        nodes.riskAlive();
+        operators.setStatus(market, InstrumentStatus.Delisted);
+    }
+
+    /** An account fails while its order on another book is held there by a long uncrossing. */
+    void crashBesideAFrozenBook() {
+        Market market = new Market(true);
+        Market called = new Market(true);
+        if (!listings.list(market) || !listings.list(called)) {
+            return;
+        }
+        List<Trader> holders = new ArrayList<>();
+        Trader gambler = openAgainstNewHolders(market, Side.Buy, holders, false);
+        nodes.jump(called, 0);
+        if (operators.startAuction(List.of(called), 1_000)) {
+            traders.place(gambler, called, Side.Buy, TimeInForce.GoodTillCancel, called.mid / 2, 1);
+            traders.pileUp(operators.openUnlimited(called.notional(10_000)), called, Side.Sell, 1_500, false);
+            Trader buyer = operators.openUnlimited(called.notional(10_000));
+            traders.place(buyer, called, Side.Buy, TimeInForce.GoodTillCancel, called.mid + 3, 1_500);
+            traders.pause(1_000);
+            tape.sendEmpty(RecordKind.TICK, 0);
+        }
+        for (int count = 0; count < 10; count++) {
+            nodes.jump(market, -dice.oneOf(100, 300));
+            propose(gambler, gambler.owner().liquidations, market, holders, 0);
+        }
+        operators.setStatus(market, InstrumentStatus.Delisted);
+        operators.setStatus(called, InstrumentStatus.Delisted);
+    }
+
     private Trader openAgainstNewHolders(Market market, Side side, List<Trader> holders, boolean manyOrders) {
         List<Trader> others = new ArrayList<>();
         long total = 0;

@@ -99,6 +99,7 @@ final class Liquidation {
         if (lastCalledId == 0 && venue.nowNanos - roundBeganNanos < Numbers.SECOND / 4) {
             return List.of();
         }
+        venue.countIf(lastCalledId != 0, Case.ROLL_CALL_IN_MIDDLE_OF_ROUND);
         roundBeganNanos = lastCalledId == 0 ? venue.nowNanos : roundBeganNanos;
         List<Account> named = IntStream.iterate(
                         venue.accountIds.nextSetBit(lastCalledId + 1),
@@ -126,6 +127,7 @@ final class Liquidation {
             call.giveTurn(account);
             queue.remove(account);
             if (call.isOver()) {
+                venue.count(Case.ROLL_CALL_OUT_OF_WORK);
                 queue.add(account);
             }
         }
@@ -166,6 +168,7 @@ final class Liquidation {
                         && cancelling.hasOnlyFrozenOrders(account)
                         && canClose(account, instrument)
                         && isBelowHalf(account));
+        venue.countIf(cannotWait && cancelling.hasOnlyFrozenOrders(account), Case.LIQUIDATION_BESIDE_FROZEN_ORDERS);
         venue.countIf(!noneRemains, Case.LIQUIDATION_LEAVES_ORDERS);
         venue.countIf(account.isHealthy(), Case.LIQUIDATION_ONLY_CANCELS);
 
