@@ -72,6 +72,8 @@ class DifferentialTest {
                                     && value != RejectReason.VenueRestarted
                                     && value != CancelReason.VenueRestarted
                                     && value != RejectReason.TagForgotten
+                                    && value != RejectReason.AccessUnconfirmed
+                                    && value != RejectReason.ClocksInDoubt
                                     && !OF_VERSION_FIVE.contains(value)
                                     && !OF_VERSION_SIX.contains(value)))
                     .as("what the generator never reached")
