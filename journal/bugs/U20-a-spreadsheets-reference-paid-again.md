@@ -1,6 +1,6 @@
 # U20: A reference that a spreadsheet had changed paid again
 
-Status: partly fixed. A transfer is paid again if a spreadsheet has turned its reference into other text, for instance by working it out as a formula.
+Status: fixed, with a stated limit. A reference that a spreadsheet has turned into quite another one is a new transfer, as [the manual](../../docs/venue.md) says.
 
 Found by: the check of the promises ([journal 300](../300-the-check-of-release-0-3-0.md)).
 
@@ -29,7 +29,13 @@ Refusing every reference that looks like a date would have been simpler, but it 
 
 A reference that can be a date takes up to four more rows of 96 bytes.
 
-## Why the rest cannot be fixed
+## Why the rest is a limit
 
-A spreadsheet works out `+4711-4700` as `11`, and a text that names a cell as whatever that cell holds. It also drops the seconds of a time, and knows the months of every language. So any text can come back as any other, and the second request has the same bytes as an honest second payment of that amount.
-Whatever refuses all such repeats refuses every second payment of an amount. `TransfersTest.soIsOneThatItTookForAFormula` is expected to fail.
+A spreadsheet works out `+4711-4700` as `11`, and a text that names a cell as whatever that cell holds. It also drops the seconds of a time, and knows the months of every language. The second request then has the same bytes as an honest second payment of that amount.
+Whatever refuses all such repeats refuses every second payment of an amount.
+
+That argument was checked again for release 0.6.0, apart from the work on the code. It holds: the venue carries out each reference once, and the reference was changed before the venue saw it.
+It used to claim that any text can come back as any other, which goes too far. A spreadsheet changes only what it takes for a number, a date, a time, a truth value or a formula, so the manual now advises a first word such as `wire-`.
+The venue could demand such a form, or check digits. That would refuse banks' own references, and every program that uses plain numbers as the manual allows, so we did not.
+
+`TransfersTest.whatAFormulaComesToIsAnotherReferenceAndEachIsPaidOnce` shows the limit. It replaces a test that was expected to fail.
