@@ -423,6 +423,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 ## Release 0.6.0
 
 - [851](851-removing-the-unsafe-ways.md) Unsafe ways are removed, and doubt is not called a loss
+- [870](870-where-the-core-and-the-model-parted.md) Where the core and the model parted
 - [880](880-no-debt-by-rounding.md) No debt by rounding
 - [881](881-one-ranking-of-the-orders-that-make-way.md) One ranking of the orders that make way
 - [882](882-the-widest-price-that-an-account-can-afford.md) The widest price that an account can afford
@@ -454,9 +455,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [P16](bugs/P16-the-last-machine-sends-its-clients-away.md) The last front end closes its connections when both other machines are dead
 - [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
-- [X14](bugs/X14-wrong-reports-in-a-starved-move.md) A check reported wrong reports during a move on full processors
-- [X15](bugs/X15-violations-of-an-unknown-kind.md) One starved run had violations of an unknown kind
-- [X17](bugs/X17-like-orders-in-one-millisecond.md) Two like orders that are signed in one millisecond count as one
 - [X29](bugs/X29-nodes-that-never-became-ready.md) In a few starved runs, a node never became ready
 - [X34](bugs/X34-backups-hold-quick-hashes.md) Backups and nodes' directories hold quick hashes of traders' passwords
 - [X36](bugs/X36-liquidation-waits-for-bids.md) Liquidation waits for bids
@@ -491,7 +489,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [RC6](bugs/RC6-deadline-passed-before-the-deadline.md) An order got `DeadlinePassed` before its deadline
 - [RC7](bugs/RC7-a-resend-after-two-minutes-filled-again.md) A resend after two minutes was filled again
 - [TC4](bugs/TC4-recovery-went-on-across-lost-history.md) Recovery went on across lost history
-- [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
 - [X3](bugs/X3-old-disks-passed-for-a-restart.md) Old disks passed for a harmless restart
 - [X21](bugs/X21-stalls-of-25-seconds.md) The venue twice stalled for about 25 s on a starved machine
 - [X24](bugs/X24-a-poisoned-record-needs-witnesses-that-threw.md) A poisoned record could not be rejected if most witnesses died before they threw
@@ -1030,3 +1027,8 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [KN9](bugs/KN9-ccxt-held-a-position-twice.md) ccxt held a position twice
 - [ST1](bugs/ST1-readers-kept-a-trader-from-cancelling.md) Readers kept a trader from cancelling
 - [ST2](bugs/ST2-a-makers-history-held-up-other-accounts.md) A market maker's `order/history` failed, and held up other accounts
+- [X14](bugs/X14-wrong-reports-in-a-starved-move.md) A check reported wrong reports during a move on full processors
+- [X15](bugs/X15-violations-of-an-unknown-kind.md) One starved run had violations of an unknown kind
+- [X17](bugs/X17-like-orders-in-one-millisecond.md) Two like orders that are signed in one millisecond count as one
+- [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
+- [RU1](bugs/RU1-the-model-forgot-the-wrong-name.md) The reference model forgot the wrong name when the lines were full
