@@ -440,6 +440,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [940](940-key-identifiers-without-a-new-authority.md) Key identifiers without a new authority
 - [941](941-starting-a-key-update.md) Starting a KeyUpdate
 - [942](942-what-the-banner-knows.md) What the console's banner knows
+- [950](950-rules-for-a-core-in-lanes.md) Rules for a core in lanes
 
 ## Bugs
 
