@@ -143,7 +143,8 @@ def request(state: State, asked: Order, replaces: bool, flaw: str) -> Iterator[S
     elif case:
         slack = 0 if flaw == "the projection holds no slack" else SLACK
         projection = projection.having(seen._replace(name=-1) if replaces else seen)
-        ahead = state._replace(projection=projection._replace(worth=projection.worth - slack), pending=True, changed=state.changed | ({asked.name} if replaces else set()))
+        changed = state.changed | {asked.name} if replaces else state.changed
+        ahead = state._replace(projection=projection._replace(worth=projection.worth - slack), pending=True, changed=changed)
         order, account = as_matched(state.account, asked, replaces), state.account.without(asked.name)
         if order is None:
             yield ahead
