@@ -37,7 +37,7 @@ Version 6 holds the books in cancel-only until a majority of clocks has set venu
 
 ## Test
 
-`HoldsTest.oneWildClockEndsNoOrderAndNoTimer` and `anOrderThatDidExpireInTheOutageNeverTrades`, in `core/scenarios`. `UnmeasuredOutageTest` keeps the rules of version 5.
+`HoldsTest.oneWildClockEndsNoOrderAndNoTimer` and `anOrderThatDidExpireInTheOutageNeverTrades`, in `core/scenarios`, and `DoubtfulClocksTest` on real processes. `UnmeasuredOutageTest` keeps the rules of version 5.
 
 ## Cost
 
