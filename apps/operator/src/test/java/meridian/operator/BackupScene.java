@@ -74,12 +74,6 @@ abstract class BackupScene extends HistoryScene {
         cluster.awaitReady(PATIENCE);
     }
 
-    /** As the runbook says after a restore. */
-    void reopen() {
-        succeed("confirm-access --changes-are-repeated");
-        succeed("resume --all");
-    }
-
     /** Deposits of one atom for Alice, all sent at once, so that they share blocks. Their references count from 1. */
     List<Response.Done> deposit(int count) {
         try (OperatorClient operator = cluster.venue().operator()) {

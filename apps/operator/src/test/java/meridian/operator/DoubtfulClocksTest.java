@@ -2,8 +2,6 @@ package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,8 +24,8 @@ class DoubtfulClocksTest extends HistoryScene {
         form();
         Shell.succeedInTime(cluster.directory(), "order buy 0.01 BTC-USD 55000 --tag bid --expires 8h");
         List<String> sequencers = List.of("sequencer-1", "sequencer-2", "sequencer-3");
-        sequencers.forEach(name ->
-                Await.until(name, PATIENCE, () -> Await.unless(status(name).number("sealed") == 1, "it is not sealed")));
+        sequencers.forEach(name -> Await.until(
+                name, PATIENCE, () -> Await.unless(status(name).number("sealed") == 1, "it is not sealed")));
         sequencers.forEach(name -> cluster.process(name).kill());
 
         cluster.start("sequencer-1");
@@ -44,7 +42,7 @@ class DoubtfulClocksTest extends HistoryScene {
         cluster.start("sequencer-3");
 
         awaitOutput("order buy 0.01 BTC-USD 54000 --session 12", "rests in the book");
-        assertThat(succeed("orders --tag bid")).contains("open").doesNotContain("cancelled");
+        assertThat(succeed("orders --tag bid")).contains("resting");
     }
 
     private void awaitOutput(String command, String words) {

@@ -60,6 +60,12 @@ abstract class HistoryScene {
         return Shell.succeed(cluster.directory(), command);
     }
 
+    /** As the runbook says after a restore. */
+    void reopen() {
+        succeed("confirm-access --changes-are-repeated");
+        succeed("resume --all");
+    }
+
     NodeStatus status(String name) {
         return cluster.cluster().status(cluster.cluster().node(name));
     }

@@ -39,6 +39,7 @@ class RewoundHistoryTest extends HistoryScene {
             FileTrees.copy(home.resolve(node.name()), node.directory());
         }
         start(venue);
+        reopen();
         Shell.succeedInTime(cluster.directory(), "order buy 0.03 BTC-USD");
         awaitComplaint("given up");
         Await.until(
