@@ -511,6 +511,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [KN6](bugs/KN6-one-early-stamp-made-fresh-resends-stale.md) One early stamp made fresh resends stale
 - [PC3](bugs/PC3-a-fix-close-opened-a-position.md) A FIX order that said "close" opened a position
 - [PC4](bugs/PC4-an-offset-was-taken-for-utc.md) An ExpireTime with an offset was taken for UTC
+- [PC7](bugs/PC7-a-status-denied-a-partly-filled-order.md) A status request denied a partly filled order
 - [PC9](bugs/PC9-a-leap-second-was-refused.md) A cancel in a leap second was refused
 - [PC10](bugs/PC10-a-reset-within-a-connection-ended-it.md) A reset within a FIX connection ended it
 - [FY3](bugs/FY3-a-repeat-that-an-absent-archive-has-is-skipped.md) A repeat that only an absent archive has is gap-filled

@@ -41,6 +41,7 @@ final class FixRequests {
     private final Account account;
     private final Order order;
     private final Tag tag = new Tag();
+    private final Tag lastName = new Tag();
     private boolean isInTurn;
     private boolean isCopyOfAnOrder;
     private RejectReason flaw;
@@ -134,8 +135,26 @@ final class FixRequests {
                     isNamed ? order : null,
                     hasEnded);
         }
+        if (isInTurn && refusal == null && state.version.finalised() >= 6) {
+            nameEndedOrder(request.kind());
+        }
         isInTurn = false;
         reports.endAnswering();
+    }
+
+    /** The last report of an order that a cancel or a replace has ended bears that request's ClOrdID, so that must find the order too. */
+    private void nameEndedOrder(FixRequestKind kind) {
+        if (kind != FixRequestKind.Cancel && kind != FixRequestKind.Replace) {
+            return;
+        }
+        request.getClOrdId(lastName.bytes, 0);
+        if (!lastName.pack() || lastName.isEmpty() || tags.lookUp(account.id(), lastName, named)) {
+            return;
+        }
+        request.getOrigClOrdId(tag.bytes, 0);
+        if (lookUp() && !named.isOpen()) {
+            state.tagMemory.addName(account.id(), lastName, named);
+        }
     }
 
     /** A copy is known as one before anything else, so that no other rejection can be taken for the fate of its order. */

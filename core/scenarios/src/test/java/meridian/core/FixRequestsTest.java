@@ -100,6 +100,37 @@ class FixRequestsTest {
     }
 
     @Test
+    void theNameOfTheCancelOrTheReplaceThatEndsAnOrderFindsIt() {
+        buy("a", 5, 99);
+        bob.sells(2).at(99);
+        replace("b", "a", 2, 99);
+        hears("Cancelled b/a: 2 filled and 0 open of 5, refusal 0");
+        buy("c", 3, 98);
+        cancel("d", "c");
+
+        askFor("b");
+        hears("Status /b: 2 filled and 0 open of 5, refusal 0");
+        askFor("d");
+        hears("Status /d: 0 filled and 0 open of 3, refusal 0");
+    }
+
+    @Test
+    void butACancelTakesNoNameFromAnotherOrderAndIsNotRefusedForIt() {
+        buy("a", 5, 98);
+        buy("b", 3, 98);
+        cancel("a", "b");
+        hears("Cancelled a/b: 0 filled and 0 open of 3, refusal 0");
+
+        askFor("a");
+        hears("Status /a: 0 filled and 5 open of 5, refusal 0");
+    }
+
+    private void askFor(String clOrdId) {
+        write(FixRequestKind.Status, "", clOrdId);
+        send.request(alice.session());
+    }
+
+    @Test
     void allNamesOfAnOrderAreForgottenOnceEnoughOthersHaveFollowed() {
         buy("a", 5, 98);
         replace("b", "a", 6, 97);

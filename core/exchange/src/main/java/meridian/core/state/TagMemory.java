@@ -137,6 +137,11 @@ public final class TagMemory implements TagPages.Entries {
         finish(begin(order.session(), kind(order.filled()), RENAMED, 0, order.orderRef(), 0));
     }
 
+    /** Another tag for an order that has ended. The account must not have it. */
+    public void addName(int account, Tag tag, TagOutcome order) {
+        addEnded(account, tag, order, false);
+    }
+
     void addEnded(int account, Tag tag, TagOutcome order, boolean wasRenamed) {
         takePrint(account, tag);
         long idHigh = order.orderId >>> ID_LOW.bits;

@@ -55,8 +55,9 @@ final class EngineClock {
     private final long logonEpochMilli;
     private final Allowance testAllowance;
 
-    // This front end's time less the engine's lies between these. The first holds once the engine has been heard.
-    private long leastApartMillis;
+    // This front end's time less the engine's lies between these. Nothing is known of the first until the engine has
+    // been heard.
+    private long leastApartMillis = Long.MIN_VALUE;
     private long mostApartMillis;
     private boolean hasBeenHeard;
 

@@ -2,6 +2,9 @@ package meridian.frontend.clearing;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /**
  * Finds out how much of its stream an engine has taken. Engines act on messages in order, so the answer to a TestRequest is a
  * <em>receipt</em> for all that came before it, and follows the Rejects of any of those. What has no receipt is sent again if the engine
@@ -12,6 +15,7 @@ final class Receipts {
     static final SessionMessage TEST = SessionMessage.testRequest("");
 
     private static final String TEST_ID = "RECEIPT-";
+    private static final Pattern ANSWER = Pattern.compile(TEST_ID + "([0-9]{1,18})");
 
     /** It bounds the duplicates of a busy session. A quiet one is tested in place of its next heartbeat. */
     private static final int MOST_UNTESTED = 1_000;
@@ -62,9 +66,8 @@ final class Receipts {
 
     /** Returns whether it is a new receipt. Call it only if none of the engine's earlier messages is missing. */
     boolean onHeartbeat(String testRequestId) {
-        long number = testRequestId.matches(TEST_ID + "[0-9]{1,18}")
-                ? Long.parseLong(testRequestId.substring(TEST_ID.length()))
-                : 0;
+        Matcher answer = ANSWER.matcher(testRequestId);
+        long number = answer.matches() ? Long.parseLong(answer.group(1)) : 0;
         boolean isReceipt = number > confirmed && number >= firstTest && number <= lastTest;
         confirmed = isReceipt ? number : confirmed;
         return isReceipt;

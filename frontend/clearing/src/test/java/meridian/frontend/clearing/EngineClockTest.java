@@ -10,6 +10,7 @@ import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixReader;
 import meridian.protocol.fix.FixWriter;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -55,6 +56,15 @@ class EngineClockTest {
         ageOf(Fix.HEARTBEAT, delay + 310, clock.test(testedNanos).body());
 
         assertThat(ageOf(Fix.NEW_ORDER_SINGLE, delay + 20_000, body -> {})).isBetween(delay, delay + 100);
+    }
+
+    @Test
+    void aResetWithinTheConnectionDoesNotMakeAnOrderThatWaitsYounger() {
+        long apartMillis = -EPOCH_MILLI;
+        EngineClock.Sent inDoubt = new EngineClock.Sent(0, apartMillis - 4_000, apartMillis);
+
+        assertThat(new EngineClock(EPOCH_MILLI, 0, () -> 0).earliestNanos(inDoubt))
+                .isEqualTo(MILLISECONDS.toNanos(-4_000));
     }
 
     @ParameterizedTest

@@ -108,6 +108,14 @@ final class FixRequests {
         payload.wrap(bytes, CARGO, cargoLength, venue.version);
     }
 
+    /** For every request that has not been rejected. */
+    void onCarriedOut(Session session) {
+        FixRequestDecoder request = venue.fixMessage == null ? null : venue.fixMessage.fields();
+        if (request != null && (request.kind() == FixRequestKind.Cancel || request.kind() == FixRequestKind.Replace)) {
+            venue.tags.addLastName(session.account, Tags.text(request::clOrdId), Tags.text(request::origClOrdId));
+        }
+    }
+
     /** Whether the payload is a {@code FixRequest}. */
     boolean isOne() {
         return payload.names(FixRequestDecoder.TEMPLATE_ID) && venue.version >= 4;

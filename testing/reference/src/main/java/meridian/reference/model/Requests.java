@@ -83,6 +83,7 @@ final class Requests {
         } catch (Rejection rejection) {
             throw firstOutcomes.outcome(session, rejection);
         }
+        fix.onCarriedOut(session);
     }
 
     private boolean isShed(Payload payload) {

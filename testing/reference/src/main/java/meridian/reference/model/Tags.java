@@ -21,6 +21,7 @@ final class Tags {
 
     private final Venue venue;
     private final Map<Account, Map<String, Order>> byAccount = new HashMap<>();
+    private final Map<Account, Map<String, Order>> lastNames = new HashMap<>();
     private final Map<Account, Map<String, Refusal>> refusals = new HashMap<>();
     private final Queue<Ended> ended = new ArrayDeque<>();
     /** By session ID, oldest first. */
@@ -62,12 +63,31 @@ final class Tags {
     /** The order that took the tag, or null unless the account has it from one. */
     Order takerOf(Account account, String text) {
         Order taker = of(account).get(text);
-        return taker == null || taker.isForgotten ? null : taker;
+        return taker == null || taker.isForgotten
+                ? lastNames.getOrDefault(account, Map.of()).get(text)
+                : taker;
     }
 
     /** Null unless the account has the tag from a rejection. */
     Refusal refusalOf(Account account, String text) {
         return refusals.getOrDefault(account, Map.of()).get(text);
+    }
+
+    /** After a FIX cancel or replace that was not rejected. */
+    void addLastName(Account account, String text, String earlierText) {
+        Order order = takerOf(account, earlierText);
+        boolean isFree =
+                !text.isEmpty() && isValid(text) && takerOf(account, text) == null && refusalOf(account, text) == null;
+        if (venue.finalVersion >= 6 && isFree && order != null && order.open == 0) {
+            venue.count(Case.FIX_CHANGE_NAMES_ENDED_ORDER);
+            Map<String, Order> own = lastNames.computeIfAbsent(account, first -> new HashMap<>());
+            own.put(text, order);
+            pages.write(
+                    order.session,
+                    order.filled > 0 ? TagPages.Kind.TRADED : TagPages.Kind.UNTRADED,
+                    order.filled > 0 || order.id >= 1L << 48 || order.ref >= 1L << 37 ? 7 : 4,
+                    () -> own.remove(text));
+        }
     }
 
     void refuse(Session session, String text, Refusal refusal) {
