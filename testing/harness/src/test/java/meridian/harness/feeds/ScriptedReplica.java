@@ -130,12 +130,12 @@ final class ScriptedReplica implements ReplicaContext, History {
                 reader.onLikelyGone(oldestRetained);
                 return;
             }
-            if (from < oldestRetained) {
-                reader.onGone(oldestRetained);
+            long earlier = venue.earlierMessages(channel);
+            if (from < oldestRetained || (earlier > 0 && from <= earlier)) {
+                reader.onGone(Math.max(oldestRetained, earlier + 1));
                 return;
             }
             List<Output> stream = isAtHand.test(key) ? venue.stream(channel, key) : List.of();
-            long earlier = venue.earlierMessages(channel);
             for (long number = from;
                     number < from + Math.min(limit, longestAnswer) && number <= earlier + stream.size();
                     number++) {
