@@ -49,3 +49,5 @@ No special case could be deleted yet. Single repeats are still needed, since a R
 ## Tests that changed
 
 The stock firms in `StockEnginesTest`, and the traders in `FixOrdersTest.enginesTradeThroughAKilledLeaderAndKilledFrontEnds`, demanded each report exactly once. They now drop a second copy if it has PossResend, and still fail on any other copy, and on any hole.
+
+The repeats also showed a gap in `ScriptedVenue`. It pretends that a stream has a long past, but the verdict on a login has the core's own last number, and a front end that was busy with repeats looked there for its Logon's answer. `ScriptedReplica` now says that the pretended past has expired.

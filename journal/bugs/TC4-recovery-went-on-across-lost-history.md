@@ -1,6 +1,6 @@
 # TC4: Recovery went on across lost history
 
-Status: fixed for the library, and for every program that names its last report or has a name of its own.
+Status: partly fixed. It is mended for the library, and for every program that names its last report or has a name of its own.
 
 Found by: the second outside test of the clients, at 24bad843.
 

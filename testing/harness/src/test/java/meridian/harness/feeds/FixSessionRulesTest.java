@@ -65,12 +65,26 @@ class FixSessionRulesTest extends DropCopyScene {
     @ParameterizedTest
     @ValueSource(strings = {"123=Y|", "123=N|", ""})
     void aSequenceResetMovesTheExpectedNumberUp(String mode) {
+        venue.openClearingSession(5, 0, ""); // It has no reports, so none is repeated, and the venue closes at once.
+        firm = new Firm(5, PASSWORD, logon -> logon.integer(Tag.HEART_BT_INT, 30));
+        firm.expect("1 A");
+        firm.send(Fix.HEARTBEAT, body -> {});
+
         send("4", 3, mode + "36=10|");
         ping(10);
-        firm.expect("4 BA repeat Deposit", "5 8 repeat 2-2", "6 0 ping"); // What it skips may have rejected those.
+        firm.expect("2 0 ping");
 
         ping(9);
-        firm.expect("7 5 MsgSeqNum too low, expecting 11 but received 9");
+        firm.expect("3 5 MsgSeqNum too low, expecting 11 but received 9", "closed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"123=Y|", "123=N|", ""})
+    void whatItSkipsMayHaveRejectedAnyReportThatHasNoReceipt(String mode) {
+        send("4", 3, mode + "36=10|");
+        ping(10);
+
+        firm.expect("4 BA repeat Deposit", "5 8 repeat 2-2", "6 0 ping");
     }
 
     @Test
