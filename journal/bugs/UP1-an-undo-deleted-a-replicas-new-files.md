@@ -18,7 +18,7 @@ A directory counts as unused only if it holds exactly what the migration wrote, 
 
 ## Test
 
-`MigrationFaultsTest.filesThatWereOnlyAddedCountAsNewAndAreKept` and `everyNodeThatHasRunRefusesToGoBackEvenIfItHasWrittenNothing`. Both failed without the fix.
+`MigrationFaultsTest.filesThatWereOnlyAddedCountAsNew` and `everyNodeThatHasRunRefusesToGoBackEvenIfItHasWrittenNothing`. Both failed without the fix.
 
 ## Cost
 

@@ -18,7 +18,7 @@ From cluster version 5, every market order that is no larger than the position w
 
 ## Test
 
-`StopsTest.anOrderToTakeProfitDoesNotWidenAStopLossesLimit`.
+`StopsTest.inVersionFiveAnOrderToTakeProfitDoesNotWidenAStopLossesLimit`.
 
 ## Cost
 
