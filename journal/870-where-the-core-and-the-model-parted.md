@@ -40,4 +40,4 @@ Whoever checks a new core against the model should add them first.
 - Late and doubled proposals were the suspect. They only help to fill the lines, and both sides treat them alike.
 - The footprints' 256 bytes had nothing to do with it.
 - The first story for the 1,000 turns gave the holders bids near the old price. The liquidation simply met those on the book.
-- The checker seemed to hang on that last run. The run had lasted over five minutes, and the model looked through all 110,000 sessions for each kept tag that it displaced. The comparison above was made with a sorted set there.
+- The checker seemed to hang on that last run. The run had lasted over five minutes, and the model looked through all 110,000 sessions for each kept tag that it displaced. It now keeps them in a sorted set, as it did for the comparison above.

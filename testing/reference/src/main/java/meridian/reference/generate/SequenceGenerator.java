@@ -170,7 +170,7 @@ public final class SequenceGenerator implements OutputHandler {
             Overloads overloads = new Overloads(dice, world, tape, listings, operators, traders, nodes);
             weigh(1, unspoiled(3, overloads::squeeze));
             weigh(1, unspoiled(8, overloads::tooManyForOneRecord));
-            weigh(1, unspoiled(30, overloads::crashWithoutRisk));
+            weigh(1, unspoiled(15, overloads::crashWithoutRisk));
             weigh(Feature.AUCTIONS, 1, unspoiled(15, overloads::crashBesideAFrozenBook));
         }
         FixEngines engines = new FixEngines(dice, world, tape, new ClearingFirms(dice, world, tape), orders);

@@ -4,10 +4,12 @@ import static meridian.reference.model.Numbers.between;
 import static meridian.reference.model.Rejection.require;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Queue;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
@@ -25,7 +27,10 @@ final class Tags {
     private final Map<Account, Map<String, Refusal>> refusals = new HashMap<>();
     private final Queue<Ended> ended = new ArrayDeque<>();
     /** By session ID, oldest first. */
-    private final Map<Integer, Queue<Ended>> kept = new TreeMap<>();
+    private final Map<Integer, Queue<Ended>> kept = new HashMap<>();
+    /** Their IDs. Each is taken out while its number of tags changes. */
+    private final NavigableSet<Integer> mostKeptFirst = new TreeSet<>(
+            Comparator.<Integer>comparingInt(id -> -kept.get(id).size()).thenComparingInt(id -> id));
 
     private long keptCount;
     // Neither of these counts the kept ones.
@@ -202,20 +207,22 @@ final class Tags {
     private void keep(Ended due) {
         Queue<Ended> own = kept.computeIfAbsent(due.sessionId, first -> new ArrayDeque<>());
         if (own.size() == 4_096) {
-            forgetOldestOf(own);
+            forgetOldestOf(due.sessionId);
         }
         for (int times = 0; times < 2 && keptCount >= venue.memory.room() / 4_096; times++) {
             venue.count(Case.KEPT_TAG_DISPLACED);
-            forgetOldestOf(kept.values().stream()
-                    .reduce((most, next) -> next.size() > most.size() ? next : most)
-                    .orElseThrow());
+            forgetOldestOf(mostKeptFirst.first());
         }
+        mostKeptFirst.remove(due.sessionId);
         own.add(due);
+        mostKeptFirst.add(due.sessionId);
         keptCount++;
     }
 
-    private void forgetOldestOf(Queue<Ended> ofSession) {
-        forget(ofSession.remove());
+    private void forgetOldestOf(int sessionId) {
+        mostKeptFirst.remove(sessionId);
+        forget(kept.get(sessionId).remove());
+        mostKeptFirst.add(sessionId);
         keptCount--;
     }
 
