@@ -3,7 +3,7 @@ import assert from 'node:assert/strict';
 import { newTrader, play } from './scenes.js';
 
 await play(async function likeOrdersMakeOneOrderForEachAcceptance() {
-  const [trader, now] = [await newTrader(501), Date.now()];
+  const [trader, now] = [await newTrader(551), Date.now()];
   trader.nonce = () => now;
   trader.options.recvWindow = 60_000;
   const bid = (params) => trader.createOrder('BTC/USD', 'limit', 'buy', 0.01, 59_000, params);
