@@ -13,7 +13,7 @@ In two runs of five of an overloaded squeeze, the checker called millions of ans
 | Run the workload once more, with the old model | The two agreed on all 14,167,539 records, as in three of the first five runs |
 | Count in that sequence | In its first 6 million records, 65,598 names joined lines and 28,163 were forgotten. Of those, 8,117 were not first in their line, which is where the old model went wrong |
 
-So that workload does reach the fault, in the phase in which the failing runs parted. It shows only if a later proposal needs a name that the two sides treated differently. **No failing sequence of a real run was caught,** so a second cause is not ruled out. If there is one, the next run that meets it will name its record.
+So that workload does reach the fault, in the phase in which the failing runs parted. It shows only if a later proposal needs a name that the two sides treated differently. **No failing sequence of a real run was caught,** not in two smaller runs with 200 sessions either, so a second cause is not ruled out. If there is one, the next run that meets it will name its record.
 
 ## Showing both sides' output
 

@@ -159,8 +159,13 @@ public final class Bench {
             Run.Result result = new Run(workload, workspace, testbed, load, options, this::progress)
                     .perform(operatorPassword, Setup.of(testbed.cluster().config(), this::unusualFlags));
             publish(result.report(), workspace);
-            if (result.firstWrongRecord().isPresent()) {
-                explain(result.firstWrongRecord().getAsLong(), workspace);
+            try {
+                if (result.firstWrongRecord().isPresent()) {
+                    explain(result.firstWrongRecord().getAsLong(), workspace);
+                }
+            } finally {
+                out.println();
+                out.println(Summary.of(result.report())); // Last, where scripts look for it.
             }
             return result.report();
         }
@@ -264,8 +269,6 @@ public final class Bench {
         if (options.report != null) {
             write(report, options.report.toAbsolutePath());
         }
-        out.println();
-        out.println(Summary.of(report));
     }
 
     private static void write(Report report, Path json) throws IOException {
