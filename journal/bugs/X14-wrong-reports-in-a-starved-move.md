@@ -19,6 +19,8 @@ It shows that lateness is enough for those verdicts, and not that the first run 
 
 A record that is right but ends early now fails as `reports-short` or `stream-short`. It still fails the run, because a venue that stops sending looks the same. `wrong-report` and `stream-gap` now always mean that something was wrong, skipped or repeated, so if this comes again, its name will say which it is.
 
+One of two runs of that scene also gave `rejected-executed`, and its evidence was not kept. That check also failed for an order whose owner had left before any answer, which the scene can cause. Such an order now fails as `executed-untold`.
+
 ## Test
 
 `testing/outsider/annex/test_short_records.py` gives both checks every short form of a record, and eight wrong ones, some of which also end early. The short ones failed as wrong without the fix.

@@ -73,4 +73,5 @@ class Once:
     def check(self) -> None:
         self.record.counts["named orders entered"] = len(self.lives)
         for serial, life in self.lives.items():
-            self.record.expect(any(claim in ("entered", "unknown") for claim, _ in self.claims[serial]), "rejected-executed", life[0], self.claims[serial])
+            check = "rejected-executed" if self.claims[serial] else "executed-untold"
+            self.record.expect(any(claim in ("entered", "unknown") for claim, _ in self.claims[serial]), check, life[0], self.claims[serial])

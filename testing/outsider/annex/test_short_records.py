@@ -6,6 +6,8 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from fix_reports import check_reports
+from market import TAGGED
+from once import Once
 from record import Record
 from web_answers import WebAnswers
 
@@ -41,6 +43,15 @@ def verdict_on_stream(heard, last_message=None):
     return list(record.broken)
 
 
+def verdict_on_an_order_that_rests(*claims):
+    added = {"is": "BookOrderAdded", "side": "Buy", "orderId": 9, "quantity": 100}
+    once = Once(record := empty_record(), SimpleNamespace(feeds={TAGGED: [added]}))
+    for claim in claims:
+        once.note(1, claim, "")
+    once.check()
+    return list(record.broken)
+
+
 class ShortRecords(unittest.TestCase):
     def test_a_whole_record_passes(self):
         self.assertEqual(verdict_on_reports(TRUTH), [])
@@ -54,6 +65,11 @@ class ShortRecords(unittest.TestCase):
 
     def test_a_stream_that_was_closed_may_end_early(self):
         self.assertEqual(verdict_on_stream(TRUTH[:2], {"closed": {}}), [])
+
+    def test_an_order_whose_owner_heard_nothing_was_not_rejected(self):
+        self.assertEqual(verdict_on_an_order_that_rests("entered"), [])
+        self.assertEqual(verdict_on_an_order_that_rests(), ["executed-untold"])
+        self.assertEqual(verdict_on_an_order_that_rests("refused"), ["rejected-executed"])
 
     def test_a_wrong_one_fails_as_wrong(self):
         for fault, heard in WRONG.items():
