@@ -128,25 +128,26 @@ def lose_quorum(trial, cluster, lost):
     def saying(words):
         return [node for node, status in cluster.statuses(cluster("sequencer")).items() if words in str(status.get("not_ready"))]
 
-    with trial.window("held"), trial.window("outage"), trial.window("deaf"):
-        cluster.kill(lost)
-        for node in lost:
-            node.wipe()
-        cluster.mend()
-        await_that("the sequencers to ask for an operator", lambda: not saying("waiting for an operator") and cluster.statuses(cluster("sequencer")))
-        trial.hold(3)
-        if saying("a relay holds records"):
-            trial.broken += [("override-not-refused", node.name) for node in cluster("sequencer") if decide("override", node, "--accept-data-loss")]
-            cluster.kill(cluster("orders", "feeds", "matching", "risk"), signal.SIGTERM)
-            await_that("put-back", lambda: not any(decide("put-back", node) for node in cluster("sequencer")), 60)
+    with trial.window("held"):
+        with trial.window("outage"), trial.window("deaf"):
+            cluster.kill(lost)
+            for node in lost:
+                node.wipe()
+            cluster.mend()
+            await_that("the sequencers to ask for an operator", lambda: not saying("waiting for an operator") and cluster.statuses(cluster("sequencer")))
+            trial.hold(3)
+            if saying("a relay holds records"):
+                trial.broken += [("override-not-refused", node.name) for node in cluster("sequencer") if decide("override", node, "--accept-data-loss")]
+                cluster.kill(cluster("orders", "feeds", "matching", "risk"), signal.SIGTERM)
+                await_that("put-back", lambda: not any(decide("put-back", node) for node in cluster("sequencer")), 60)
 
-        def leaderless():
-            for node in saying("waiting for an operator: only")[:1]:
-                decide("override", node, "--accept-data-loss")
-            return not all(status.get("ready") for status in cluster.statuses(cluster("sequencer")).values()) and cluster.statuses(cluster("sequencer"))
+            def leaderless():
+                for node in saying("waiting for an operator: only")[:1]:
+                    decide("override", node, "--accept-data-loss")
+                return not all(status.get("ready") for status in cluster.statuses(cluster("sequencer")).values()) and cluster.statuses(cluster("sequencer"))
 
-        await_that("the sequencers to go on", leaderless)
-        trial.recover(cluster.mend())
+            await_that("the sequencers to go on", leaderless)
+            trial.recover(cluster.mend())
         reopen_after_a_loss(trial)
     await_that("the operator's actions to be in the sequence", unrecorded, 20)
 
