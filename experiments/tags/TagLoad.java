@@ -119,7 +119,7 @@ public class TagLoad {
         int session = FIRST + (int) (SESSIONS * draw * draw * draw);
         if (tags % 10_000 == 0 && requests[SELLER] <= tags / 10_000) {
             requests[SELLER]++;
-            send.order(SPOT, Side.Sell, 100, 600);
+            send.order(SPOT, Side.Sell, 100, 500);
             send.request(SELLER);
             return;
         }

@@ -23,6 +23,8 @@ A true reason alone would have gone on refusing clients that follow the manual. 
 
 The rest cannot be mended. Such a resend has the same bytes, after the same login, as the new order of a client that had nothing to mark. The venue must refuse both or neither, and it favours the client that follows the manual.
 
+Appending the timeline to each order was weighed again for version 6, and not built. A client that fills in a new field would also mark its resends, so the field protects nobody who is not safe already, unless it is demanded of all. It would also take an `ExtendedOrder` past 128 bytes, and so from two units of its session's rate to three.
+
 ## Test
 
 `TimelineTest.soIsOneWithAnUnusualDeadline` and `whichIsToldTheTrueReasonIfTheOutageWasNotMeasured` in `frontend/orders`, and the core's `AfterAnOutageTest.anOrderOfAnEarlierLoginIsNotToldThatItsDeadlineHasPassed`. `TimelineTest.notEvenALongDeadlineOutlivesItsTimeline` is expected to fail.

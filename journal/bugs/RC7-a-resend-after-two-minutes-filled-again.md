@@ -1,6 +1,6 @@
 # RC7: A resend after two minutes was filled again
 
-Status: partly fixed. A request that is made afresh makes a second order once its tag is five minutes old and is not among [those that its session keeps](../../docs/tags.md#tags). [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) says what a whole fix would cost.
+Status: partly fixed. A request that is made afresh makes a second order once its tag has been forgotten, which now happens only when [its room is needed](../../docs/tags.md#how-long-a-tag-is-remembered). [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) says what a whole fix would cost.
 
 Found by: the outside test of the whole cluster under faults, and before that as X16.
 
@@ -17,6 +17,8 @@ The core forgot each tag two minutes after its order had ended.
 Once cluster version 5 is final, every tag outlives its order by the five minutes that were first promised. When there is no place for that, the new order is refused.
 Each session's last 4,096 older tags are also kept with no limit of time. [Journal 740](../740-keeping-tags-for-a-stalled-client.md) has the options.
 
+Once version 6 is final, no time ends a tag. The default heap holds 15 million, those of orders that never traded go first, and a copy that shows its age is refused if it may be older than the memory. [Journal 860](../860-tags-on-pages.md) has that design.
+
 ## Why the rest cannot be mended in the core
 
 A resend that shows its age is refused however old it is. A binary one has its client order ID, a copied web request its timestamp, and a FIX one its OrigSendingTime or TransactTime.
@@ -26,11 +28,11 @@ Any smaller memory gives two different pasts the same state, and must then eithe
 
 ## Test
 
-`TagsTest.aBusySessionsTagLastsFiveMinutes`, `aStalledSessionsTagOutlastsAnyTimeAndItsAccountsOtherOrders` and `whenTheVenueCanKeepNoMoreTheSessionWithMostLosesItsOldest`. `itLastsForEver` is expected to fail.
+`TagsTest.noAgeEndsATagWhileThereIsRoom` and `TagMemoryTest`, and for version 5 the tests in `TagsTest` that name it. `TagMemoryTest.aTagOutlastsAnyNumberOfOthers` is expected to fail.
 
 ## Cost
 
 A program can no longer use a tag or a ClOrdID again. The kept tags take up to 1.6% of a replica's heap.
 
-Newer tags may now take two fifths of the room, where they had a quarter. The default heap sustains 14,300 tagged orders a second instead of 22,000, and 10,700 from one account instead of 16,000.
+Under version 5, newer tags may take two fifths of the room, where they had a quarter. The default heap sustains 14,300 tagged orders a second instead of 22,000, and 10,700 from one account instead of 16,000.
 At a steady 10,000 it has room for 1.7 million open orders instead of two million.

@@ -18,4 +18,4 @@ That of [RC7](RC7-a-resend-after-two-minutes-filled-again.md). A repeat that is 
 
 ## Test
 
-`TagsTest.aStalledSessionsTagOutlastsAnyTimeAndItsAccountsOtherOrders`.
+`TagsTest.underVersionFiveAStalledSessionsTagOutlastsAnyTimeAndItsAccountsOtherOrders`.

@@ -1,6 +1,6 @@
 # X8: On a nearly full venue, a restart can change a finished order's web ID
 
-Status: partly fixed. The answer to a duplicate can still give such an order a second ID, which finds it too.
+Status: fixed.
 
 Found by: the work that [journal 630](../630-request-ends-are-bounded.md) describes.
 
@@ -17,14 +17,14 @@ Each start adds 32 bytes for each session that has traded, and none can be refus
 Starts have no bound and memory has one, so the core must in the end forget. But every read of a finished order has the record that accepted it, either from the core or from the SQL history, and timelines themselves are never forgotten.
 So where a session's ends have a gap, the web server now names an order by that record, and judges an `orderId` by it too. From cluster version 5 the core keeps each session's oldest end, without which a gap could not be told from the time before a migrated venue kept ends.
 
-The rejection of a duplicate has only the session and the request's number. It must be answered without the history, which is optional, so it keeps the later name. Reads accept both names.
+The answer to a duplicate must do without the history, which is optional. It was long thought to have only the session and the request's number. But its `detail` is the order's ID in the core, which is the number of the record that accepted it, so the web server names the order by that. Reads still accept the later name.
 
 Refusing a session's orders when there is no room for its end would also end the bug, by stopping all trading at the 28th start of a full venue. That does more harm than a second name.
 
 ## Test
 
 On real processes, a venue at 99.6% of its room was restarted three times. Before the fix two of four orders had changed their IDs, and could not be found by their first. After it none had.
-The build has `IdsTest`, and `RequestEndsTest.aSessionsOldestEndStaysEvenIfItIsItsOnlyOne`. `RequestEndsTest.aFullVenueForgetsNoEnd` is expected to fail.
+The build has `IdsTest`, and `RequestEndsTest.aSessionsOldestEndStaysEvenIfItIsItsOnlyOne`. `IdsTest.theAnswerToADuplicateGivesItThatNameToo` has taken the place of a test that a full venue forgets no end, which no user could see.
 
 ## Cost
 

@@ -30,6 +30,8 @@ public final class ReadAhead implements RecordHandler {
     /** Enough for any order or mass quote. Such a record takes several slots. */
     private static final int LONGEST_HELD = 8 * SLOT_BYTES;
 
+    private static final int TAG_OFFSET = Envelope.HEADER_BYTES + ExtendedOrderDecoder.tagEncodingOffset();
+
     private final RecordHandler next;
     private final Prefetch prefetch;
     private final byte[] slots = new byte[RECORDS * LONGEST_HELD];
@@ -91,7 +93,9 @@ public final class ReadAhead implements RecordHandler {
         held = 0;
         usedBytes = 0;
         for (int index = 0; index < count; index++) {
-            expect(records[index].writerId, records[index].start);
+            Held record = records[index];
+            expect(record.writerId, record.start);
+            expectTag(record);
         }
         prefetch.run();
         for (int index = 0; index < count; index++) {
@@ -106,6 +110,16 @@ public final class ReadAhead implements RecordHandler {
         return kind == RecordKind.SERVICE
                 && length >= Envelope.HEADER_BYTES
                 && Envelope.templateId(payload, offset) == LiquidateDecoder.TEMPLATE_ID;
+    }
+
+    private void expectTag(Held record) {
+        if (record.length < Envelope.HEADER_BYTES + ExtendedOrderDecoder.BLOCK_LENGTH) {
+            return;
+        }
+        int cargo = Envelope.cargoOffset(payloads, record.start, record.length);
+        if (Envelope.isTagged(payloads, record.start + cargo, record.length - cargo)) {
+            prefetch.expectTag(record.writerId, payloads, record.start + cargo + TAG_OFFSET);
+        }
     }
 
     /** A short or malformed request is read together with whatever else its slot holds, which gives a harmless hint. */

@@ -33,6 +33,7 @@ import meridian.protocol.version.KnownVersions;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heap of 48 MB leaves about 7 MB for tags, which is 130,000 of them. */
 class TagMemoryTest {
@@ -86,17 +87,51 @@ class TagMemoryTest {
         assertThat(core.stateBytes()).isLessThan(core.roomBytes());
     }
 
+    /** By docs/sizing.md, 310 orders a second need 17 MB of heap beyond the 31 MB that the footprint takes. */
+    @Test
+    void withTheDocumentedSizingEveryTagLastsFiveMinutes() {
+        for (int tick = 0; tick < 7_000; tick++) {
+            for (int count = 0; count < 31; count++) {
+                order(count % 2 == 0 ? BUSY : QUIET + count, 99);
+            }
+            send.advance(MILLISECONDS.toNanos(100));
+            send.tick();
+        }
+
+        assertThat(core.tagMemory().seconds()).isGreaterThanOrEqualTo(300);
+        assertThat(isKnown(BUSY, tags + 1 - 31 * 3_000)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "RC7: no bounded memory holds every tag for ever", withExceptions = AssertionError.class)
+    void aTagOutlastsAnyNumberOfOthers() {
+        flood(BUSY, OVERFLOW);
+
+        assertThat(isKnown(BUSY, 1)).isTrue();
+    }
+
     @Test
     void theTagsOfOrdersThatNeverTradedGoFirst() {
-        for (int count = 0; count < 1_000; count++) {
+        for (int count = 0; count < 12_000; count++) {
             order(BUSY, 100);
         }
 
-        flood(BUSY, OVERFLOW);
+        flood(BUSY, 2 * OVERFLOW);
 
-        assertThat(LongStream.rangeClosed(1, 1_000)).allMatch(tag -> isKnown(BUSY, tag));
-        assertThat(isKnown(BUSY, 1_001)).isFalse();
+        assertThat(LongStream.rangeClosed(1, 12_000)).allMatch(tag -> isKnown(BUSY, tag));
+        assertThat(isKnown(BUSY, 12_001)).isFalse();
         assertThat(core.tagMemory().tradedSeconds()).isEqualTo(TagMemoryView.FOR_EVER);
+    }
+
+    @Test
+    void theyAlsoDoWhenManySessionsTogetherFillTheQueue() {
+        int sessions = LAST - QUIET + 1;
+        for (int count = 0; count < 2 * OVERFLOW; count++) {
+            order(QUIET + count % sessions, count / sessions % 16 == 0 ? 100 : 99);
+        }
+
+        assertThat(isKnown(QUIET, 1)).isTrue();
+        assertThat(isKnown(QUIET, 1 + sessions)).isFalse();
     }
 
     @Test

@@ -5,6 +5,7 @@ import static meridian.core.store.Table.NONE;
 import meridian.core.store.Numbers;
 import meridian.core.store.WantedLines;
 import meridian.protocol.sbe.Side;
+import org.agrona.DirectBuffer;
 
 /**
  * Brings into the cache what a few coming requests will need, and changes nothing.
@@ -38,6 +39,7 @@ public final class Prefetch {
     private final LiquidationsPrefetch liquidations;
     private final LevelsPrefetch resting;
     private final LevelsPrefetch moving;
+    private final TagsPrefetch tags;
 
     // For each request, in the order of its place among the owners. A cancel and a market order have the price 0.
     private final long[] prices = new long[REQUESTS];
@@ -73,6 +75,7 @@ public final class Prefetch {
         liquidations = new LiquidationsPrefetch(state, valued, sweeps, REQUESTS);
         resting = new LevelsPrefetch(state, REQUESTS);
         moving = new LevelsPrefetch(state, REQUESTS);
+        tags = new TagsPrefetch(state, REQUESTS);
     }
 
     public void expectOrder(int session, long orderRef, int instrument, Side side, long price, long quantity) {
@@ -82,6 +85,11 @@ public final class Prefetch {
         sells[place] = Sides.sells(side);
         quantities[place] = quantity;
         prices[place] = price;
+    }
+
+    /** For an order that is expected, and has its tag at that offset. */
+    public void expectTag(int session, DirectBuffer request, int offset) {
+        tags.expect(session, request, offset);
     }
 
     public void expectCancel(int session, long orderRef) {
@@ -108,6 +116,7 @@ public final class Prefetch {
         instruments.touchWhole(books);
 
         wanted.fetch();
+        tags.findPlaces();
         if (owners.size() > 1 || liquidations.size() > 0) {
             mostMet = ORDERS * (owners.size() + liquidations.size());
             owners.findAccounts();

@@ -9,6 +9,7 @@ public final class Tag {
 
     private static final int CHARACTER_BITS = 7;
     private static final int PER_WORD = 9;
+    private static final byte[] ZEROS = new byte[WORDS * PER_WORD];
 
     /** The caller writes a request's field here, and then calls {@link #pack}. */
     public final byte[] bytes = new byte[WORDS * PER_WORD];
@@ -17,16 +18,18 @@ public final class Tag {
 
     /** Returns whether the bytes are printable and followed only by zeros, as those of an empty tag are too. */
     public boolean pack() {
-        Arrays.fill(words, 0);
         int length = 0;
-        for (; length < bytes.length && bytes[length] > ' ' && bytes[length] <= '~'; length++) {
-            words[length / PER_WORD] |= (long) bytes[length] << (length % PER_WORD * CHARACTER_BITS);
+        while (length < bytes.length && bytes[length] > ' ' && bytes[length] <= '~') {
+            length++;
         }
-        int zeros = length;
-        while (zeros < bytes.length && bytes[zeros] == 0) {
-            zeros++;
+        for (int word = 0; word < WORDS; word++) {
+            long characters = 0;
+            for (int at = Math.min(length, (word + 1) * PER_WORD) - 1; at >= word * PER_WORD; at--) {
+                characters = (characters << CHARACTER_BITS) | bytes[at];
+            }
+            words[word] = characters;
         }
-        return zeros == bytes.length;
+        return Arrays.equals(bytes, length, bytes.length, ZEROS, length, bytes.length);
     }
 
     public boolean isEmpty() {

@@ -74,8 +74,9 @@ public final class TagMemory implements TagPages.Entries {
     private static final Field TO = FROM.next(Layout.ID_BITS);
     private static final Field ASSET = TO.next(Layout.SHORT_ID_BITS);
 
+    final TagPages pages;
+
     private final State state;
-    private final TagPages pages;
     private final HashIndex index;
     private final Account owner;
     private final Order open;
@@ -192,13 +193,19 @@ public final class TagMemory implements TagPages.Entries {
         }
     }
 
+    /** For reading ahead. */
+    void want(int account, Tag tag) {
+        takePrint(account, tag);
+        index.want(HashIndex.hash(print));
+    }
+
     void onTick() {
         pages.onTick();
     }
 
     @Override
     public void onArrived(int from, int to) {
-        want(from, to);
+        fetchPlaces(from, to);
         for (int at = from; at < to; at += words(at)) {
             finish(at);
         }
@@ -206,7 +213,7 @@ public final class TagMemory implements TagPages.Entries {
 
     @Override
     public void onLeaving(int from, int to) {
-        want(from, to);
+        fetchPlaces(from, to);
         for (int at = from; at < to; at += words(at)) {
             count--;
             index.remove(HashIndex.hash(pages.read(at)), at);
@@ -217,7 +224,7 @@ public final class TagMemory implements TagPages.Entries {
     }
 
     /** So that the cache misses of a page's entries overlap. */
-    private void want(int from, int to) {
+    private void fetchPlaces(int from, int to) {
         for (int at = from; at < to; at += words(at)) {
             index.want(HashIndex.hash(pages.read(at)));
         }

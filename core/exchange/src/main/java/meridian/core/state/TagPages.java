@@ -40,13 +40,17 @@ final class TagPages extends PackedTable {
 
     private static final int WIDTH = 32;
     private static final int WORDS = 28;
+    private static final int WORDS_PER_LINE = 8;
     private static final int KIND_BITS = 2;
     private static final int SERIES_BITS = Layout.ID_BITS + KIND_BITS;
 
     private static final long QUEUED_NANOS = 300_000_000_000L;
     private static final int WEIGHT_OF_UNTRADED = 8;
     private static final int MOST_ROUNDS_PER_TICK = 1_000;
-    private static final int VENUE = 0;
+
+    // The queue is kept as two lists.
+    private static final int OF_UNTRADED = 0;
+    private static final int OF_OTHERS = 1;
 
     private static final Layout LAYOUT = new Layout("tagPage", WIDTH);
     private static final Column USED = LAYOUT.unsigned("usedWords", 5);
@@ -68,6 +72,7 @@ final class TagPages extends PackedTable {
     private final Tournament heaviestKept;
     private int open;
     private int queued;
+    private int queuedUntraded;
     private int kept;
 
     TagPages(State state, Entries entries) {
@@ -105,6 +110,19 @@ final class TagPages extends PackedTable {
         set(row, WRITTEN, nowNanos / NANOS_PER_MILLI);
         set(row, WRITTEN_RUNNING, state.storage.runningNanos(nowNanos));
         return row * WIDTH + used;
+    }
+
+    /** For reading ahead, with any ID at all. */
+    void wantSeries(int session) {
+        openBySeries.wantWord(session << (KIND_BITS - 1));
+    }
+
+    /** After that: the page on which most of the session's entries go. */
+    void wantOpenPage(int session) {
+        int row = openBySeries.getInt(session << KIND_BITS);
+        for (int word = 0; word < WIDTH; word += WORDS_PER_LINE) {
+            wantWord(row * WIDTH + word);
+        }
     }
 
     /** Returns the address, if its page is whole. */
@@ -150,7 +168,7 @@ final class TagPages extends PackedTable {
         } else {
             ofSeries.replace(list(to), from, to);
             if (!is(to, KEPT)) {
-                queue.replace(VENUE, from, to);
+                queue.replace(part(to), from, to);
             }
         }
         entries.onLeaving(from * WIDTH, end(from));
@@ -171,17 +189,33 @@ final class TagPages extends PackedTable {
     private void makeRoom(int rounds) {
         long places = places();
         for (int round = 0; round < rounds; round++) {
-            int first = queue.first(VENUE);
+            int first = firstInQueue();
             if (first != NONE && isDue(checkUnlessTrusting(first))) {
                 keep(first);
             } else if (4L * queued > 3 * places) {
-                // So one session can shorten the others' time in the queue by no more than a twelfth.
-                keep(16 * mostQueued.greatest() > places ? ofSeries.first(2 * mostQueued.winner()) : first);
+                keep(firstToLeaveEarly(places));
             }
             if (queued + kept > places) {
                 forget(ofSeries.first(2 * heaviestKept.winner() + 1));
             }
         }
+    }
+
+    private int firstInQueue() {
+        int untraded = queue.first(OF_UNTRADED);
+        int other = queue.first(OF_OTHERS);
+        return untraded == NONE || (other != NONE && key(other) < key(untraded)) ? other : untraded;
+    }
+
+    /** One series can shorten the others' time in the queue by no more than a twelfth, and orders that traded can take half of it. */
+    private int firstToLeaveEarly(long places) {
+        return 16 * mostQueued.greatest() > places
+                ? ofSeries.first(2 * mostQueued.winner())
+                : queue.first(2L * queuedUntraded >= queued ? OF_UNTRADED : OF_OTHERS);
+    }
+
+    private int part(int row) {
+        return isOf(row, Kind.UNTRADED) ? OF_UNTRADED : OF_OTHERS;
     }
 
     private boolean isDue(int row) {
@@ -190,7 +224,8 @@ final class TagPages extends PackedTable {
 
     private void keep(int row) {
         queued--;
-        queue.remove(VENUE, checkUnlessTrusting(row));
+        queuedUntraded -= isOf(checkUnlessTrusting(row), Kind.UNTRADED) ? 1 : 0;
+        queue.remove(part(row), row);
         ofSeries.remove(list(row), row);
         mostQueued.add(series(row), -1);
         set(row, KEPT, true);
@@ -222,7 +257,8 @@ final class TagPages extends PackedTable {
             heaviestKept.add(series(row), weightOfKept(row));
         } else {
             queued++;
-            queue.append(VENUE, row);
+            queuedUntraded += isOf(row, Kind.UNTRADED) ? 1 : 0;
+            queue.append(part(row), row);
             mostQueued.add(series(row), 1);
         }
     }

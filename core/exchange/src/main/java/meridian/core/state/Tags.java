@@ -56,7 +56,6 @@ public final class Tags extends PooledTable {
 
     private final State state;
     private final Chains byText = new Chains(this);
-    private final Column[] logical = columns().toArray(Column[]::new);
     private final SummedSlabs nextByRow;
     private final SummedSlabs countByAccount;
     private final LatestTags latest;
@@ -98,6 +97,12 @@ public final class Tags extends PooledTable {
         }
         read(latest(row), into);
         return true;
+    }
+
+    /** For reading ahead. */
+    void want(int account, Tag tag) {
+        byText.wantHead(tag.hash(account));
+        countByAccount.wantWord(account >>> 1);
     }
 
     /** Whether there is a place for the new tag of an open order. */
@@ -384,10 +389,7 @@ public final class Tags extends PooledTable {
 
     private void remove(int row) {
         byText.remove(row);
-        for (Column column : logical) {
-            set(row, column, 0);
-        }
-        recycle(row);
+        discard(row);
     }
 
     private void addToCounts(int account, int change) {

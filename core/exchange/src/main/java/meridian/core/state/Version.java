@@ -1,5 +1,7 @@
 package meridian.core.state;
 
+import static meridian.core.store.Invariant.invariant;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,6 +31,9 @@ public final class Version extends DenseTable {
     private final int[] blockLengths = new int[TEMPLATES];
     private final List<Runnable> followers = new ArrayList<>();
 
+    /** A copy, which a tagged order reads several times. */
+    private int finalised;
+
     Version(Store store, ClusterVersions known, PassingState passing) {
         super(store, LAYOUT);
         this.known = known;
@@ -47,7 +52,7 @@ public final class Version extends DenseTable {
 
     /** The venue can never go back to a version before this one, so features that leave lasting state go by it. */
     public int finalised() {
-        return exists(ROW) ? Math.max(ClusterVersions.FIRST, getInt(ROW, FINALISED)) : ClusterVersions.FIRST;
+        return finalised;
     }
 
     /** The number of the last record that changed the active version, or 0. */
@@ -88,6 +93,7 @@ public final class Version extends DenseTable {
 
     public void finalise() {
         set(insert(ROW), FINALISED, active());
+        finalised = active();
     }
 
     /** Whether what only the active version can hold is being refused and cancelled, so that the venue can go back. */
@@ -117,8 +123,18 @@ public final class Version extends DenseTable {
         return exists(ROW) ? get(ROW, LAST_REFUSED) : 0;
     }
 
+    private int storedFinalised() {
+        return exists(ROW) ? Math.max(ClusterVersions.FIRST, getInt(ROW, FINALISED)) : ClusterVersions.FIRST;
+    }
+
+    @Override
+    protected void checkCopies(int from, int to) {
+        invariant(finalised == storedFinalised(), "the copy of the final version matches its row");
+    }
+
     @Override
     protected void derive(int row) {
+        finalised = storedFinalised();
         int active = active();
         Arrays.setAll(blockLengths, templateId -> known.blockLength(active, templateId));
         followers.forEach(Runnable::run);

@@ -31,6 +31,12 @@ public abstract class PooledTable extends Table {
         release(slabToChange(row, width), start(row, width), row, width);
     }
 
+    /** Frees a checked row, whatever its fields are. */
+    protected final void discard(int row) {
+        store.hash -= hash(row);
+        recycle(row);
+    }
+
     final int takeFree() {
         return free > 0 ? freeRows.getInt(--free) : allocate(highestRow() + 1);
     }

@@ -233,6 +233,19 @@ class TimelineTest {
     }
 
     @Test
+    @ExpectedToFail(value = "TG3: it has the bytes of a new order", withExceptions = AssertionError.class)
+    void norIsItGivenAFreshOneWhenItIsResent() {
+        BareClient first = resume("", 0);
+        venue.runMillis(5_000);
+        BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);
+
+        second.request(Messages.order(1));
+        venue.runMillis(10);
+
+        assertThat(second.last()).isInstanceOf(Response.Rejected.class);
+    }
+
+    @Test
     void soIsOneWithAnUnusualDeadline() {
         assertThat(outcomeOfALongDeadline(0)).isInstanceOf(Response.OrderAccepted.class);
     }

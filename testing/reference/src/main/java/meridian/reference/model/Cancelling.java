@@ -68,9 +68,12 @@ final class Cancelling {
 
     /** @param outcome whether the order's own session has asked, so that this is its request's outcome */
     void cancelAsRequested(Order order, boolean outcome) {
-        end(order);
-        outputs.cancelled(order, CancelReason.Requested, outcome);
-        cancelPartnerOf(order);
+        venue.tags.endAfterPartners(
+                () -> {
+                    end(order);
+                    outputs.cancelled(order, CancelReason.Requested, outcome);
+                },
+                () -> cancelPartnerOf(order));
     }
 
     /** The order itself may have ended. */

@@ -175,7 +175,15 @@ final class Matching {
 
     /** Settles both sides, cancels their partners, and looks at the sources of triggers. */
     void settle(Order maker, Order taker, Execution execution) {
-        Instrument instrument = maker.instrument;
+        venue.tags.endAfterPartners(() -> fillBoth(maker, taker, execution), () -> {
+            venue.countIf(maker.partner != null || taker.partner != null, Case.PAIR_ENDED_BY_EXECUTION);
+            cancelling.cancelPartnerOf(maker);
+            cancelling.cancelPartnerOf(taker);
+        });
+        venue.lookAtSources(maker.instrument);
+    }
+
+    private void fillBoth(Order maker, Order taker, Execution execution) {
         boolean liquidation = taker.session == null;
         long takerFeeBps = liquidation ? 0 : venue.fees.takerBps(taker);
         long makerFeeBps = venue.fees.makerBps(maker, takerFeeBps);
@@ -187,11 +195,6 @@ final class Matching {
             settlement.fill(taker, Liquidity.Taker, execution, takerFeeBps);
             settlement.coverAfterFill(taker);
         }
-
-        venue.countIf(maker.partner != null || taker.partner != null, Case.PAIR_ENDED_BY_EXECUTION);
-        cancelling.cancelPartnerOf(maker);
-        cancelling.cancelPartnerOf(taker);
-        venue.lookAtSources(instrument);
     }
 
     private void rest(Order order) {

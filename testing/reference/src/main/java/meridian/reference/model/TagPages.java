@@ -58,6 +58,10 @@ final class TagPages {
     private final Venue venue;
     private final Map<Name, Series> allSeries = new HashMap<>();
     private final Set<Page> queue = new LinkedHashSet<>();
+    /** The same pages, by whether they are untraded. */
+    private final Map<Boolean, Set<Page>> queueByKind =
+            Map.of(true, new LinkedHashSet<>(), false, new LinkedHashSet<>());
+
     private final NavigableSet<Series> mostQueuedFirst = new TreeSet<>(
             Comparator.<Series>comparingInt(series -> -series.queued.size()).thenComparing(OF_EQUALS));
     private final NavigableSet<Series> heaviestFirst = new TreeSet<>(
@@ -83,6 +87,7 @@ final class TagPages {
         Series series = allSeries.computeIfAbsent(new Name(session.id, kind), first -> new Series(session, kind));
         if (series.open.words + words > 28) {
             queue.add(series.open);
+            queueByKind.get(kind == Kind.UNTRADED).add(series.open);
             change(series, () -> series.queued.add(series.open));
             round();
             round();
@@ -122,7 +127,9 @@ final class TagPages {
             Series most = mostQueuedFirst.first();
             boolean floods = most.queued.size() > places() / 16;
             venue.count(floods ? Case.TAG_PAGE_OF_BUSIEST_KEPT : Case.FIRST_TAG_PAGE_KEPT_EARLY);
-            keepFirstOf(floods ? most : first.series);
+            Set<Page> ofLargerKind = queueByKind.get(
+                    queueByKind.get(true).size() >= queueByKind.get(false).size());
+            keepFirstOf(floods ? most : ofLargerKind.iterator().next().series);
         }
         if (hasTooMany()) {
             Series heaviest = heaviestFirst.first();
@@ -139,6 +146,7 @@ final class TagPages {
 
     private void keepFirstOf(Series series) {
         queue.remove(series.queued.element());
+        queueByKind.get(series.kind == Kind.UNTRADED).remove(series.queued.element());
         change(series, () -> series.kept.add(series.queued.remove()));
         keptPages++;
     }

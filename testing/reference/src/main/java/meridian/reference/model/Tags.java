@@ -4,8 +4,10 @@ import static meridian.reference.model.Numbers.between;
 import static meridian.reference.model.Rejection.require;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
@@ -31,6 +33,9 @@ final class Tags {
     /** Their IDs. Each is taken out while its number of tags changes. */
     private final NavigableSet<Integer> mostKeptFirst = new TreeSet<>(
             Comparator.<Integer>comparingInt(id -> -kept.get(id).size()).thenComparingInt(id -> id));
+
+    /** Null unless ends are being held back. */
+    private List<Order> heldBack;
 
     private long keptCount;
     // Neither of these counts the kept ones.
@@ -160,7 +165,21 @@ final class Tags {
     }
 
     void end(Order order) {
-        end(order, true);
+        if (heldBack == null) {
+            end(order, true);
+        } else {
+            heldBack.add(order);
+        }
+    }
+
+    /** The tags of the orders that the first step ends do so only after the second, which cancels their partners. */
+    void endAfterPartners(Runnable ending, Runnable cancellingPartners) {
+        List<Order> orders = new ArrayList<>(2);
+        heldBack = orders;
+        ending.run();
+        heldBack = null;
+        cancellingPartners.run();
+        orders.forEach(this::end);
     }
 
     private void end(Order order, boolean isLast) {

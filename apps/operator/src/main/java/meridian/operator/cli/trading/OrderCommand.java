@@ -138,7 +138,8 @@ public final class OrderCommand extends TraderCommand {
             return Venue.outcome(trader.place(order));
         } catch (RejectedException e) {
             RejectionText text = RejectionText.forOrder(catalogue.reference(), order.instrumentId(), order.side());
-            throw new OperatorException("the order was rejected: " + text.of(e.rejection()), e);
+            String advice = e.rejection().finalForTag() ? ". Its tag is used up, so give another try a new one" : "";
+            throw new OperatorException("the order was rejected: " + text.of(e.rejection()) + advice, e);
         }
     }
 

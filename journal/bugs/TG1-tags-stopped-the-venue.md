@@ -1,0 +1,25 @@
+# TG1: Tags stopped the venue after a few minutes
+
+Status: fixed, once cluster version 6 is final.
+
+Found by: a test of each interface at scale, at 908eb3d2.
+
+## How it showed
+
+At 40,000 FIX requests a second, with almost empty books, every new order got `VenueFull` after 208 s. `status` said nothing of tags.
+
+## Cause
+
+An ended tag kept its row of 160 bytes for five minutes, and a new order was refused when no place was free. The most tags that there had ever been also counted in the footprint for good.
+
+## Fix
+
+Ended tags take 55 bytes on pages, in room that nothing else wants, and the oldest give way. A gauge, `status` and an alert say how far back they go. [Journal 860](../860-tags-on-pages.md) has the options and the measurements.
+
+## Test
+
+`TagMemoryTest`, `HashIndexTest`, `TagMemoryNoteTest`, and the alert's case in `alerts.test.yml`.
+
+## Cost
+
+A heap that is too small now shortens the memory of tags, where it used to refuse orders. Snapshots grow, because a venue that uses tags in the end fills their room.
