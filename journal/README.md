@@ -423,6 +423,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 ## Release 0.6.0
 
 - [851](851-removing-the-unsafe-ways.md) Unsafe ways are removed, and doubt is not called a loss
+- [860](860-tags-on-pages.md) Ended tags lie on pages, and a rejection takes its tag
 - [870](870-where-the-core-and-the-model-parted.md) Where the core and the model parted
 - [880](880-no-debt-by-rounding.md) No debt by rounding
 - [881](881-one-ranking-of-the-orders-that-make-way.md) One ranking of the orders that make way
@@ -469,7 +470,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X25](bugs/X25-resuming-waits-for-the-archive.md) A session that resumes from far back can wait for the archive
 - [X37](bugs/X37-a-lost-zone-in-an-overload.md) Losing a zone in an overload makes orders late
 - [X39](bugs/X39-feeds-fall-behind-in-a-crash.md) Market data and drop copy fall behind in a crash
-- [X8](bugs/X8-a-finished-orders-web-id-can-change.md) On a nearly full venue, a restart can change a finished order's web ID
 - [X41](bugs/X41-a-starved-roll-is-late.md) A roll is late under TLS, or on starved processors
 - [C1, C3, K26, K27](bugs/C1-the-workloads-at-full-size-were-late.md) At full size, overloads and failovers gave waits of up to 13 s
 - [C2, P19](bugs/C2-risk-replicas-fall-behind.md) Risk replicas fall over 2 s behind in a falling market, and then liquidated nothing
@@ -489,6 +489,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [R3](bugs/R3-a-wrong-fill-from-the-archive.md) A bit that flipped in a snapshotter's memory reached a client as a wrong fill
 - [RC6](bugs/RC6-deadline-passed-before-the-deadline.md) An order got `DeadlinePassed` before its deadline
 - [RC7](bugs/RC7-a-resend-after-two-minutes-filled-again.md) A resend after two minutes was filled again
+- [TG3](bugs/TG3-a-resent-order-got-a-new-deadline.md) A resent order without a deadline could execute at any age
 - [TC4](bugs/TC4-recovery-went-on-across-lost-history.md) Recovery went on across lost history
 - [X3](bugs/X3-old-disks-passed-for-a-restart.md) Old disks passed for a harmless restart
 - [X21](bugs/X21-stalls-of-25-seconds.md) The venue twice stalled for about 25 s on a starved machine
@@ -506,6 +507,10 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 
 ### Fixed
 
+- [KN2, KN3](bugs/KN2-a-rejected-order-executed.md) An order that had been rejected executed when a copy of it came
+- [TG1](bugs/TG1-tags-stopped-the-venue.md) Tags stopped the venue after a few minutes
+- [TG2](bugs/TG2-a-repeated-move-paid-twice.md) `move-funds` paid twice when it was repeated
+- [X8](bugs/X8-a-finished-orders-web-id-can-change.md) On a nearly full venue, a restart can change a finished order's web ID
 - [KN4](bugs/KN4-a-fast-clock-let-late-fix-orders-execute.md) A fast clock let late FIX orders execute
 - [KN5](bugs/KN5-a-fix-reset-dropped-unread-fills.md) A FIX reset dropped unread fills
 - [KN6](bugs/KN6-one-early-stamp-made-fresh-resends-stale.md) One early stamp made fresh resends stale
