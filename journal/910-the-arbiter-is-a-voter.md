@@ -45,3 +45,4 @@ A relay that waited for four of seven digests would need whole blocks from the o
 - **Safety was the easy part, and clients were the hard one.** In the outsider's first run the standby took over 0.5 s after a one-way cut, but clients who still reached the old site waited there for all 16 s of the fault.
   Its front ends asked only each other, and took the silence for everybody's. They now send their clients away when they hear neither a leader nor the other site. The worst waits in the next run were 1.8 to 4.1 s.
 - A sequencer that had just started took the first site for the venue. In a storm of elections on starved processors it so moved the venue back. It now asks its peers.
+- We judged a site by its sequencers alone ([TA1](bugs/TA1-the-lead-stayed-at-a-site-that-could-not-trade.md)), and left `promote` as it was ([TA2](bugs/TA2-a-promotion-dropped-what-the-arbiter-held.md)). The model shows neither, since it loses one place and nothing else.

@@ -1019,6 +1019,8 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
 - [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
 - [X2](bugs/X2-an-old-site-served-clients-within-reach-of-the-new.md) An old site served clients although it could reach the promoted one
+- [TA1](bugs/TA1-the-lead-stayed-at-a-site-that-could-not-trade.md) The lead stayed at a site that could not trade
+- [TA2, TA3](bugs/TA2-a-promotion-dropped-what-the-arbiter-held.md) A promotion dropped what the arbiter held
 - [X7](bugs/X7-a-forced-undo-reuses-numbers.md) A forced undo of a migration gives up records and reuses their numbers
 - [PC8](bugs/PC8-strict-clients-refused-the-certificates.md) Strict TLS clients refused the venue's certificates
 - [PC13](bugs/PC13-a-pasted-certificate-was-refused.md) A pasted certificate was refused, and other ordinary input was misread

@@ -27,6 +27,7 @@ import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ClusterLayout;
 import meridian.protocol.version.KnownVersions;
 import org.agrona.CloseHelper;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -38,6 +39,9 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class AddingAnArbiter {
     private static final Launch LAUNCH = Launch.supervised().withFlags("-XX:TieredStopAtLevel=1");
+
+    /** A late step fails the drill at its end, so that the later ones are still tried. */
+    private final SoftAssertions waits = new SoftAssertions();
 
     private ClusterConfig withArbiter;
     private LocalCluster twoSites;
@@ -58,7 +62,7 @@ class AddingAnArbiter {
             threePlaces = LocalCluster.attach(directory, node -> LAUNCH);
             meridian("keys");
             step("restarting with the new file", this::restartInTurn);
-            assertThat(meridian("status")).contains("losing the site east would leave no majority");
+            assertThat(Shell.on(directory, "status").output()).contains("losing the site east would leave no majority");
             step("the arbiter joined", this::startTheArbiter);
             assertThat(meridian("status")).doesNotContain("Warning");
 
@@ -90,6 +94,7 @@ class AddingAnArbiter {
             startAll();
             assertThat(Shell.succeedInTime(directory, "order buy 0.01 BTC-USD")).contains("filled");
             assertThat(meridian("hashes")).contains("all that answered agree");
+            waits.assertAll();
         } finally {
             CloseHelper.closeAll(traders, threePlaces, twoSites);
         }
@@ -123,7 +128,7 @@ class AddingAnArbiter {
         traders.awaitOutcomes(50);
         Duration longestWait = traders.longestWait();
         System.out.println("The longest wait while " + name + " was " + longestWait.toMillis() + " ms.");
-        assertThat(longestWait).isLessThanOrEqualTo(Duration.ofSeconds(name.contains("lost") ? 10 : 2));
+        waits.assertThat(longestWait).as(name).isLessThanOrEqualTo(Duration.ofSeconds(name.contains("lost") ? 10 : 2));
     }
 
     private void finalise() {
@@ -134,8 +139,8 @@ class AddingAnArbiter {
     private void restartInTurn() {
         for (NodeConfig node : twoSites.config().nodes()) {
             meridian("drain " + node.name());
-            twoSites.process(node.name()).stop();
-            twoSites.start(node.name());
+            threePlaces.process(node.name()).stop();
+            threePlaces.start(node.name());
             meridian("await-ready " + node.name());
         }
     }

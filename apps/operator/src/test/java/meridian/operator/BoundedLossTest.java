@@ -42,10 +42,17 @@ class BoundedLossTest {
                 awaitAcceptedOverLongerThanTheBound(traders);
                 sites.linkToNorth(EAST).cut();
                 awaitEastToStop(sites);
+                // West's relay will hear no sequencer when it is back, and so take nothing from the arbiter by itself.
+                sites.at(WEST).process("west-relay-1").kill();
                 sites.linkToNorth(EAST).mend();
                 awaitAcceptedOverLongerThanTheBound(traders);
                 sites.linkToNorth(EAST).cut();
                 awaitEastToStop(sites);
+                sites.start(WEST);
+                Await.until(
+                        "west's relay",
+                        PATIENCE,
+                        () -> Await.unless(sites.status("west-relay-1").sequence() > 0, "it is starting"));
                 sites.promote(WEST);
 
                 long lastKept = sites.at(WEST).cluster().awaitLeader(PATIENCE).number("promoted_after");

@@ -27,6 +27,7 @@ final class RecordedTraders implements AutoCloseable {
     private static final int FIRST_ID = 100;
 
     final List<Trader> all = new ArrayList<>();
+    final Queue<Long> waitsNanos = new ConcurrentLinkedQueue<>();
     private final AtomicLong longestWaitNanos = new AtomicLong();
     private final ScheduledExecutorService pace = Executors.newSingleThreadScheduledExecutor(new Daemons("traders"));
 
@@ -69,7 +70,9 @@ final class RecordedTraders implements AutoCloseable {
     private void send(Trader trader) {
         long sentNanos = System.nanoTime();
         trader.client.place(trader.id % 2 == 0 ? BUY : SELL).whenComplete((accepted, failure) -> {
-            longestWaitNanos.accumulateAndGet(System.nanoTime() - sentNanos, Math::max);
+            long waitNanos = System.nanoTime() - sentNanos;
+            waitsNanos.add(waitNanos);
+            longestWaitNanos.accumulateAndGet(waitNanos, Math::max);
             trader.outcomes.incrementAndGet();
             if (failure != null) {
                 trader.failures.add(failure instanceof CompletionException ? failure.getCause() : failure);

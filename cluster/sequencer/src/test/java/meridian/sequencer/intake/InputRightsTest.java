@@ -2,6 +2,12 @@ package meridian.sequencer.intake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.MoveWitnessesDecoder;
+import meridian.protocol.sbe.MoveWitnessesEncoder;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import meridian.platform.ClusterConfig;
@@ -29,6 +35,7 @@ class InputRightsTest implements LinkHandler {
     private final LinkMessages messages = new LinkMessages();
     private int presentAs;
     private int passedOn;
+    private DirectBuffer passedFrame;
 
     @Test
     void aNodeIsPresentOnlyInItsOwnRoles(@TempDir Path directory) {
@@ -79,6 +86,33 @@ class InputRightsTest implements LinkHandler {
         assertThat(passedOn).isEqualTo(SubmitEncoder.TEMPLATE_ID);
     }
 
+    @ParameterizedTest
+    @CsvSource({"east-matching-2, 2 3 4 0 0", "west-matching-2, 0 0 0 0 0"})
+    void aReplicaCannotChooseTheWitnesses(String writer, String expected, @TempDir Path directory) {
+        ClusterConfig cluster = new ClusterLayout(directory)
+                .nodes(NodeRole.SEQUENCER, 1)
+                .nodes(NodeRole.MATCHING, 3)
+                .atTwoSites()
+                .build();
+        int replica = cluster.node(writer).orElseThrow().id();
+        UnsafeBuffer move = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + MoveWitnessesEncoder.BLOCK_LENGTH]);
+        new MoveWitnessesEncoder().wrapAndApplyHeader(move, 0, new MessageHeaderEncoder()).witnesses(4, (short) replica);
+        Batch batch = new Batch();
+        batch.begin(Batch.anySubmitterOf(replica), 1);
+        batch.add(RecordKind.SERVICE, replica, 0, 0, move, 0, move.capacity());
+        UnsafeBuffer frame = new UnsafeBuffer(new byte[Batch.IN_FRAME + batch.length()]);
+        messages.begin(new SubmitEncoder(), frame, 0);
+        frame.putBytes(Batch.IN_FRAME, batch.bytes(), 0, batch.length());
+
+        try (LiveNode node = LiveNode.embedded(cluster, "east-sequencer-1")) {
+            new InputRights(node, this, () -> 1).onFrame(linkFrom(replica), frame, 0, frame.capacity());
+        }
+
+        MoveWitnessesDecoder passed = new MoveWitnessesDecoder()
+                .wrapAndApplyHeader(passedFrame, Batch.IN_FRAME + Batch.HEADER_BYTES + Batch.INPUT_HEADER_BYTES, new MessageHeaderDecoder());
+        assertThat(IntStream.range(0, 5).mapToObj(place -> Short.toString(passed.witnesses(place)))).containsExactly(expected.split(" "));
+    }
+
     private static Link linkFrom(int nodeId) {
         return (Link) Proxy.newProxyInstance(
                 Link.class.getClassLoader(), new Class<?>[] {Link.class}, (proxy, peerId, none) -> nodeId);
@@ -89,6 +123,7 @@ class InputRightsTest implements LinkHandler {
 
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
+        passedFrame = frame;
         passedOn = messages.read(frame, offset, length);
         presentAs = messages.as(new PresentDecoder()).roles();
     }
