@@ -40,9 +40,21 @@ Two sets that take over from each other at once share no witness. So one could c
 
 A relay that waited for four of seven digests would need whole blocks from the other places, for each root. Every sequencer sends only what is committed, so a relay now needs two of its own site's three, as in a venue with one site.
 
+## What was run
+
+Every run shared its processors with other work, at a load of three to eight times the machine's.
+
+| Run | Result |
+|---|---|
+| The outsider's `arbiter`, before stranded front ends sent their clients away | It failed. Requests were late even with no fault, elections went on for two minutes while 15 nodes started on starved processors, and the last act was not reached. No check found a lost or repeated order |
+| Nine of its acts at 600 requests a second, without the annex | No check of time or loss failed. In both runs `model` stopped at the first rejection, whose new field the outsider did not know yet, so no matching was predicted |
+| `testing/standby/arbiter`, twice | Two sites of 0.5.0 were rolled and finalised, with waits of at most 1.1 s, and in the second run the leader added the four new members in 0.6 s. The restarts with the new file had waits of 2.4 and 2.6 s, which miss the 2 s for no known reason. Mistakes in the drill ended both runs, so its later steps, among them taking the arbiter out again, have never run |
+
+[The manual](../docs/standby.md#measured) has the cost.
+
 ## What we got wrong
 
 - **Safety was the easy part, and clients were the hard one.** In the outsider's first run the standby took over 0.5 s after a one-way cut, but clients who still reached the old site waited there for all 16 s of the fault.
-  Its front ends asked only each other, and took the silence for everybody's. They now send their clients away when they hear neither a leader nor the other site. The worst waits in the next run were 1.8 to 4.1 s.
+  Its front ends asked only each other, and took the silence for everybody's. They now send their clients away when they hear neither a leader nor the other site. The worst waits for such cuts in the next run were 1.8 to 4.1 s.
 - A sequencer that had just started took the first site for the venue. In a storm of elections on starved processors it so moved the venue back. It now asks its peers.
 - We judged a site by its sequencers alone ([TA1](bugs/TA1-the-lead-stayed-at-a-site-that-could-not-trade.md)), and left `promote` as it was ([TA2](bugs/TA2-a-promotion-dropped-what-the-arbiter-held.md)). The model shows neither, since it loses one place and nothing else.

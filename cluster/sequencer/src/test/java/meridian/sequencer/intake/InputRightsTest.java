@@ -2,14 +2,9 @@ package meridian.sequencer.intake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import meridian.protocol.sbe.MessageHeaderDecoder;
-import meridian.protocol.sbe.MoveWitnessesDecoder;
-import meridian.protocol.sbe.MoveWitnessesEncoder;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
@@ -23,13 +18,18 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.links.PresentDecoder;
 import meridian.protocol.links.PresentEncoder;
 import meridian.protocol.links.SubmitEncoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.MoveWitnessesDecoder;
+import meridian.protocol.sbe.MoveWitnessesEncoder;
 import meridian.protocol.sbe.ProvenLoginEncoder;
 import meridian.stream.ingress.Batch;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class InputRightsTest implements LinkHandler {
     private final LinkMessages messages = new LinkMessages();
@@ -96,7 +96,9 @@ class InputRightsTest implements LinkHandler {
                 .build();
         int replica = cluster.node(writer).orElseThrow().id();
         UnsafeBuffer move = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + MoveWitnessesEncoder.BLOCK_LENGTH]);
-        new MoveWitnessesEncoder().wrapAndApplyHeader(move, 0, new MessageHeaderEncoder()).witnesses(4, (short) replica);
+        new MoveWitnessesEncoder()
+                .wrapAndApplyHeader(move, 0, new MessageHeaderEncoder())
+                .witnesses(4, (short) replica);
         Batch batch = new Batch();
         batch.begin(Batch.anySubmitterOf(replica), 1);
         batch.add(RecordKind.SERVICE, replica, 0, 0, move, 0, move.capacity());
@@ -109,8 +111,12 @@ class InputRightsTest implements LinkHandler {
         }
 
         MoveWitnessesDecoder passed = new MoveWitnessesDecoder()
-                .wrapAndApplyHeader(passedFrame, Batch.IN_FRAME + Batch.HEADER_BYTES + Batch.INPUT_HEADER_BYTES, new MessageHeaderDecoder());
-        assertThat(IntStream.range(0, 5).mapToObj(place -> Short.toString(passed.witnesses(place)))).containsExactly(expected.split(" "));
+                .wrapAndApplyHeader(
+                        passedFrame,
+                        Batch.IN_FRAME + Batch.HEADER_BYTES + Batch.INPUT_HEADER_BYTES,
+                        new MessageHeaderDecoder());
+        assertThat(IntStream.range(0, 5).mapToObj(place -> Short.toString(passed.witnesses(place))))
+                .containsExactly(expected.split(" "));
     }
 
     private static Link linkFrom(int nodeId) {
