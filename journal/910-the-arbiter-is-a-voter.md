@@ -48,6 +48,7 @@ Every run shared its processors with other work, at a load of three to eight tim
 |---|---|
 | The outsider's `arbiter`, before stranded front ends sent their clients away | It failed. Requests were late even with no fault, elections went on for two minutes while 15 nodes started on starved processors, and the last act was not reached. No check found a lost or repeated order |
 | Nine of its acts at 600 requests a second, without the annex | No check of time or loss failed. In both runs `model` stopped at the first rejection, whose new field the outsider did not know yet, so no matching was predicted |
+| A cut, a killed leader, and a killed site after wrong clocks, with 40 ms between the places and 300 requests a second | The worst waits were 3.4, 0.5 and 1.0 s, and `model` held. It failed with four outcomes of up to 2.5 s just after the cut was mended, and with `report-gap-filled`, which began before any fault and was not examined |
 | `testing/standby/arbiter`, twice | Two sites of 0.5.0 were rolled and finalised, with waits of at most 1.1 s, and in the second run the leader added the four new members in 0.6 s. The restarts with the new file had waits of 2.4 and 2.6 s, which miss the 2 s for no known reason. Mistakes in the drill ended both runs, so its later steps, among them taking the arbiter out again, have never run |
 
 [The manual](../docs/standby.md#measured) has the cost.
