@@ -1,0 +1,271 @@
+package meridian.sequencer.raft.engine;
+
+import static meridian.sequencer.raft.engine.Checks.require;
+import static meridian.sequencer.raft.engine.Scene.among;
+import static meridian.sequencer.raft.engine.Scene.input;
+
+import java.util.List;
+import meridian.sequencer.raft.engine.Appended.Result;
+import meridian.sequencer.rejoin.Membership;
+import meridian.sequencer.rejoin.Position;
+
+/** One scene for each subtle rule, with its allowed case beside the forbidden one. Exits with 1 if any fails. */
+public final class Rules {
+    private static final Position FIRST = new Position(1, 0);
+
+    private Rules() {}
+
+    public static void main(String[] arguments) {
+        List<Runnable> rules = List.of(
+                Rules::theFloorLimitsVotes,
+                Rules::theFloorLimitsLeaders,
+                Rules::aMemberBelowItsFloorDoesNotStand,
+                Rules::anEmptyLogsVoteCountsOnlyBeforeAnyCommit,
+                Rules::amongFiveEarlierVotersAreConfirmed,
+                Rules::votesWaitForTheDisk,
+                Rules::oneShortWaitsForTheTermsFirstCommit,
+                Rules::aFollowerCommitsWhatItsDiskCompletes,
+                Rules::aWriteFromBeforeACutProvesNothing,
+                Rules::aProbesStampExposesAForeignLog,
+                Rules::aHeartbeatNamesAnIndexOnlyWhenTheDiskIsIdle,
+                Rules::anAnswerToAnEarlierTermIsIgnored,
+                Rules::aJointEntryNeedsBothMajorities,
+                Rules::aLeaverGetsItsRemovalLast,
+                Rules::aLeaverVotesButDoesNotStand,
+                Rules::anUnknownCandidateNeedsTheLongerLog,
+                Rules::aPreVoteChangesNothing,
+                Rules::aHandoverHoldsInputForAWhile,
+                Rules::aSuccessorNeedsTheWholeLog,
+                Rules::aLeaderStepsDownForSilenceButNotForItsOwnPause);
+        rules.forEach(Runnable::run);
+        System.out.println(rules.size() + " scenes passed");
+    }
+
+    private static void theFloorLimitsVotes() {
+        Scene scene = among(3);
+        scene.floorTerm = 5;
+        scene.floor = new Position(4, 9);
+        require(!scene.isGranted(2, true, 5, scene.floor), "it votes in the floor's term");
+        require(!scene.isGranted(2, true, 6, new Position(4, 8)), "it votes for a log below the floor");
+        require(scene.isGranted(2, false, 5, scene.floor), "a pre-vote is not taken to be for the next term");
+        require(scene.isGranted(2, true, 6, scene.floor), "it refuses a candidate at the floor");
+    }
+
+    private static void theFloorLimitsLeaders() {
+        Scene scene = among(3);
+        scene.floorTerm = 5;
+        scene.hear(4, FIRST, 0);
+        require(
+                scene.appended.result == Result.NOT_LEADER && scene.appended.term == 5,
+                "it follows a leader below the floor");
+        require(scene.appended.callId == 4, "a refusal does not echo the call ID");
+        require(!scene.raft.stand(1), "it stands in a term below the floor");
+        scene.pass(1);
+        require(scene.raft.term() == 5, "it does not leap to the floor's term");
+    }
+
+    private static void aMemberBelowItsFloorDoesNotStand() {
+        Scene scene = among(3);
+        scene.floor = new Position(1, 9);
+        scene.pass(2000);
+        require(scene.votesWanted.isEmpty(), "it stands although its log is below the floor");
+    }
+
+    private static void anEmptyLogsVoteCountsOnlyBeforeAnyCommit() {
+        for (long checkpointIndex : new long[] {LogStore.NO_INDEX, 0}) {
+            Scene scene = new Scene(Membership.of(List.of(1, 2, 3)), checkpointIndex);
+            scene.stand();
+            scene.grant(2, Position.NONE);
+            require(scene.raft.leads() == (checkpointIndex < 0), "an empty log's vote is counted wrongly");
+        }
+    }
+
+    private static void amongFiveEarlierVotersAreConfirmed() {
+        Scene scene = among(5);
+        scene.stand();
+        scene.grant(2, FIRST);
+        scene.grant(3, FIRST);
+        scene.report(2, 3);
+        require(!scene.raft.leads(), "it leads before it has confirmed its voters");
+        scene.raft.onLinkClosed(2); // The report of 3 named a later life of 2.
+        scene.report(3, 3);
+        require(!scene.raft.leads(), "it counts a voter that has been replaced");
+        scene.grant(4, FIRST);
+        scene.report(3, 4, 3, 4);
+        require(scene.raft.leads(), "another voter does not make up for it");
+    }
+
+    private static void votesWaitForTheDisk() {
+        Scene voter = among(3);
+        voter.raft.onVoteWanted(2, 2, new VoteWanted(1, true, 2, FIRST));
+        require(voter.vote == null, "a vote leaves before it is saved");
+        voter.sync();
+        require(voter.vote.granted() && !voter.isGranted(3, true, 2, FIRST), "it does not vote exactly once");
+        Scene candidate = among(3);
+        candidate.raft.stand(1);
+        candidate.grant(2, FIRST);
+        require(!candidate.raft.leads(), "it leads before its own vote is saved");
+        candidate.sync();
+        require(candidate.raft.leads(), "it does not lead once its vote is saved");
+    }
+
+    private static void oneShortWaitsForTheTermsFirstCommit() {
+        Scene scene = among(3, input(1, 10));
+        scene.elect(2);
+        scene.acknowledge(2);
+        require(scene.raft.committedIndex() == 0, "an older entry is committed by its copies");
+        require(scene.oneShorts.get(2) == 0, "copies count before the term's first commit");
+        scene.acknowledge(2);
+        long index = scene.propose();
+        scene.sync();
+        scene.pass(1);
+        require(
+                scene.oneShorts.get(2) == index && scene.raft.committedIndex() < index,
+                "the follower is not told early");
+    }
+
+    private static void aFollowerCommitsWhatItsDiskCompletes() {
+        Scene scene = among(3);
+        scene.hear(1, FIRST, 0, input(1, 10));
+        scene.raft.onOneShort(1, 1);
+        require(
+                scene.raft.committedIndex() == 0 && scene.appended == null,
+                "it counts an entry that is not on its disk");
+        scene.sync();
+        require(scene.raft.committedIndex() == 1 && scene.appended.matchedIndex == 1, "it does not count its own disk");
+        scene.raft.onOneShort(1, 2);
+        scene.hear(2, new Position(1, 1), 0, input(2, 11));
+        scene.sync();
+        require(scene.raft.committedIndex() == 1, "it commits on the word of an earlier leader");
+    }
+
+    private static void aWriteFromBeforeACutProvesNothing() {
+        Scene scene = among(3);
+        scene.hear(1, FIRST, 0, input(1, 10));
+        scene.hear(2, FIRST, 0, input(2, 11));
+        scene.store.completeOne().accept(scene.raft);
+        require(scene.raft.syncedIndex() == 0, "the write of a replaced entry counts for its replacement");
+    }
+
+    private static void aProbesStampExposesAForeignLog() {
+        Scene scene = among(3, input(1, 10));
+        scene.hear(1, new Position(1, 1), 10);
+        require(!scene.foreign && scene.appended.matchedIndex == 1, "it refuses its own history");
+        scene.hear(1, new Position(1, 1), 11);
+        require(scene.foreign && scene.appended == null, "it takes a foreign log for the leader's");
+        Scene leader = among(3, input(1, 10));
+        leader.elect(2);
+        require(leader.appends.get(2).previousStamp == 10, "a probe has no stamp");
+    }
+
+    private static void aHeartbeatNamesAnIndexOnlyWhenTheDiskIsIdle() {
+        Scene scene = among(3);
+        scene.hear(1, FIRST, 0, input(1, 10));
+        scene.hear(1, new Position(1, 1), 0);
+        require(
+                scene.appended.heartbeat && scene.appended.matchedIndex == -1,
+                "a heartbeat acknowledges an unsynced entry");
+        scene.sync();
+        scene.hear(1, new Position(1, 1), 0);
+        require(
+                scene.appended.matchedIndex == 1 && scene.appended.call == 7,
+                "a heartbeat does not make up for a lost answer");
+    }
+
+    private static void anAnswerToAnEarlierTermIsIgnored() {
+        Scene scene = among(3);
+        scene.elect(2);
+        scene.acknowledge(2);
+        scene.appends.get(2).callId--;
+        scene.acknowledge(2);
+        require(!scene.raft.takesInput(), "an answer to an earlier term counts");
+    }
+
+    /** Member 1 leads 1 to 4, and has logged the removal of 4. */
+    private static Scene removing() {
+        Scene scene = among(4);
+        scene.elect(2, 3);
+        scene.acknowledge(2, 3, 4);
+        scene.acknowledge(2, 3, 4);
+        require(scene.raft.removeMember(4) && !scene.raft.removeMember(3), "not exactly one change is taken at a time");
+        scene.sync();
+        scene.pass(1);
+        return scene;
+    }
+
+    private static void aJointEntryNeedsBothMajorities() {
+        Scene scene = removing();
+        long joint = scene.store.membersIndex();
+        scene.acknowledge(2);
+        require(
+                scene.raft.committedIndex() < joint && scene.store.members().isChanging(),
+                "the new voters commit alone");
+        scene.acknowledge(4);
+        require(scene.store.members().equals(Membership.of(List.of(1, 2, 3))), "the change does not end");
+    }
+
+    private static void aLeaverGetsItsRemovalLast() {
+        Scene scene = removing();
+        long joint = scene.store.membersIndex();
+        require(scene.sentUpTo(4) < joint, "the leaver has its removal before a majority of those who stay");
+        scene.acknowledge(2);
+        require(scene.sentUpTo(4) == joint, "the leaver never gets its removal");
+    }
+
+    private static void aLeaverVotesButDoesNotStand() {
+        Scene scene = new Scene(new Membership(List.of(2, 3, 4), List.of(1, 2, 3, 4)), 0);
+        scene.pass(2000);
+        require(scene.votesWanted.isEmpty(), "a leaver stands");
+        require(scene.isGranted(2, true, 2, FIRST), "a leaver does not vote");
+    }
+
+    private static void anUnknownCandidateNeedsTheLongerLog() {
+        Scene scene = among(3);
+        require(!scene.isGranted(4, true, 9, FIRST) && scene.raft.term() == 1, "a removed member disturbs it");
+        require(scene.isGranted(4, true, 9, new Position(1, 1)), "it refuses a newcomer with the longer log");
+    }
+
+    private static void aPreVoteChangesNothing() {
+        Scene scene = among(3);
+        scene.hear(1, FIRST, 0);
+        require(!scene.isGranted(3, false, 1, FIRST), "it would vote although it hears a leader");
+        scene.raft.onHungUp(2);
+        for (int asked = 0; asked < 6; asked++) {
+            require(scene.isGranted(3, false, 1, FIRST), "it would not vote although its leader has hung up");
+            scene.pass(100);
+        }
+        require(scene.votesWanted.containsKey(2), "another's pre-votes keep it from standing");
+        require(!scene.votesWanted.get(2).binding() && scene.raft.term() == 1, "a pre-vote raises the term");
+    }
+
+    private static void aHandoverHoldsInputForAWhile() {
+        Scene scene = among(3);
+        scene.elect(2);
+        scene.acknowledge(2);
+        scene.acknowledge(2);
+        require(scene.raft.handOver(3) && scene.propose() == Raft.REFUSED, "it takes input during a handover");
+        for (int millis = 0; millis < 1100; millis++) {
+            scene.acknowledge(2);
+        }
+        require(scene.takeOvers.get(0).equals(scene.store.last()), "the successor is not told where the log ends");
+        require(scene.propose() != Raft.REFUSED, "a failed handover holds input for ever");
+    }
+
+    private static void aSuccessorNeedsTheWholeLog() {
+        Scene scene = among(3);
+        scene.raft.onTakeOver(new Position(1, 1));
+        require(scene.raft.term() == 1, "it takes over without the leader's last entry");
+        scene.raft.onTakeOver(FIRST);
+        scene.raft.onTakeOver(FIRST);
+        require(scene.raft.term() == 2 && scene.raft.wasHandedTheLeadOf(2), "it does not stand exactly once");
+    }
+
+    private static void aLeaderStepsDownForSilenceButNotForItsOwnPause() {
+        Scene scene = among(3);
+        scene.elect(2);
+        scene.pause(60_000);
+        require(scene.raft.leads(), "it takes its own pause for the followers' silence");
+        scene.pass(500);
+        require(!scene.raft.leads(), "it leads although nobody answers");
+    }
+}
