@@ -442,6 +442,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [941](941-starting-a-key-update.md) Starting a KeyUpdate
 - [942](942-what-the-banner-knows.md) What the console's banner knows
 - [950](950-rules-for-a-core-in-lanes.md) Rules for a core in lanes
+- [960](960-raft-as-one-state-machine.md) Raft as one state machine
 
 ## Bugs
 
