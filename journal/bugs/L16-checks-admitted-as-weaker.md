@@ -36,3 +36,6 @@ One check that the search for theft still bites asks for any gain from an old de
 
 The outside test of the later mends named two more. The table of commands' faults no longer kills a command just after it has taken its turn. `OutputFlowTest` no longer pauses the whole process, since the clock that such a pause misled is gone.
 `UpgradeFaultsTest` and `FileCommandFaultsTest` run only with `-Dmeridian.table`, so no ordinary build runs them.
+
+Since FIX delivery [goes by receipts](../890-fix-delivery-by-receipts.md), the outsider cannot demand that only a rejected report comes again. It now lets any report come again, with the same contents, once its session's engine has begun its numbers again or filled a gap.
+That is looser than the manual, which repeats only reports that have no receipt. `ReceiptsTest` holds the exact rule, but on scripted front ends. The outsider should record its answers to those tests, and allow for one that died with its front end.
