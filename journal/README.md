@@ -443,6 +443,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [942](942-what-the-banner-knows.md) What the console's banner knows
 - [950](950-rules-for-a-core-in-lanes.md) Rules for a core in lanes
 - [960](960-raft-as-one-state-machine.md) Raft as one state machine
+- [970](970-leads-after-the-mends-of-version-6.md) Leads after the mends of version 6
 
 ## Bugs
 
@@ -492,6 +493,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [RC7](bugs/RC7-a-resend-after-two-minutes-filled-again.md) A resend after two minutes was filled again
 - [TG3](bugs/TG3-a-resent-order-got-a-new-deadline.md) A resent order without a deadline could execute at any age
 - [TC4](bugs/TC4-recovery-went-on-across-lost-history.md) Recovery went on across lost history
+- [X2](bugs/X2-an-old-site-served-clients-within-reach-of-the-new.md) An old site served clients although it could reach the promoted one
 - [X3](bugs/X3-old-disks-passed-for-a-restart.md) Old disks passed for a harmless restart
 - [X21](bugs/X21-stalls-of-25-seconds.md) The venue twice stalled for about 25 s on a starved machine
 - [X24](bugs/X24-a-poisoned-record-needs-witnesses-that-threw.md) A poisoned record could not be rejected if most witnesses died before they threw
@@ -1019,7 +1021,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X11](bugs/X11-a-client-without-a-timeline-is-told-of-a-loss.md) A client that names no timeline is told of a loss that it has not had
 - [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
 - [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
-- [X2](bugs/X2-an-old-site-served-clients-within-reach-of-the-new.md) An old site served clients although it could reach the promoted one
 - [TA1](bugs/TA1-the-lead-stayed-at-a-site-that-could-not-trade.md) The lead stayed at a site that could not trade
 - [TA2, TA3](bugs/TA2-a-promotion-dropped-what-the-arbiter-held.md) A promotion dropped what the arbiter held
 - [X7](bugs/X7-a-forced-undo-reuses-numbers.md) A forced undo of a migration gives up records and reuses their numbers
@@ -1042,3 +1043,4 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X17](bugs/X17-like-orders-in-one-millisecond.md) Two like orders that are signed in one millisecond count as one
 - [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
 - [RU1](bugs/RU1-the-model-forgot-the-wrong-name.md) The reference model forgot the wrong name when the lines were full
+- [TA5](bugs/TA5-a-roll-changed-a-fix-report.md) A roll changed a FIX report that had been sent

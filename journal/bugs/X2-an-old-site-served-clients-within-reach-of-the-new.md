@@ -1,6 +1,6 @@
 # X2: An old site served clients although it could reach the promoted one
 
-Status: fixed, by a third place. A venue that goes without one keeps the limit that is proved below, and `meridian status` warns of it.
+Status: partly fixed, by a third place. A venue that goes without one keeps the limit that is proved below, and `meridian status` warns of it.
 
 Found by: the outsider's `promotion-2` ([471](../471-checking-cluster-version-4-from-outside.md)).
 

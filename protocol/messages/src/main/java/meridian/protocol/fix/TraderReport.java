@@ -114,7 +114,8 @@ public final class TraderReport {
         }
         if (report.execType() == FixExecType.Refused) {
             message.integer(Tag.ORD_REJ_REASON, ordRejReason(reason(report)));
-        } else if (report.execType() == FixExecType.Triggered) {
+        } else if (report.execType() == FixExecType.Triggered && report.actingVersion() >= 6) {
+            // Release 0.5.0 may have sent an older report without it, and a resend must be the same.
             message.integer(Tag.EXEC_RESTATEMENT_REASON, MARKET_OPTION);
         }
     }

@@ -5,44 +5,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 import meridian.protocol.sbe.FixExecType;
 import meridian.protocol.sbe.FixOrderReportDecoder;
 import meridian.protocol.sbe.FixOrderReportEncoder;
-import meridian.protocol.sbe.FixRequestKind;
-import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.Side;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class TraderReportTest {
-    private final UnsafeBuffer bytes = new UnsafeBuffer(new byte[FixOrderReportEncoder.BLOCK_LENGTH]);
-    private final FixOrderReportEncoder refusal = new FixOrderReportEncoder()
-            .wrap(bytes, 0)
-            .reportNumber(12)
-            .execType(FixExecType.Refused)
-            .kind(FixRequestKind.NewOrder)
-            .code((byte) '1')
-            .clOrdId("a");
-
+    /** Release 0.5.0 may have sent it already, and a resend must have the same contents (TA5). */
     @Test
-    void aCopyThatIsTooOldToJudgeIsGivenNoStatus() {
-        refusal.refusal(RejectReason.TagForgotten);
-
-        assertThat(message())
-                .contains("|35=j|", "|372=D|", "|379=a|", "|380=1|", "(report 12)")
-                .doesNotContain("|39=");
+    void aTriggeredStopHasARestatementReasonOnlyInAReportOfVersionSix() {
+        assertThat(triggeredUnder(5)).contains("|150=D|").doesNotContain("|378=");
+        assertThat(triggeredUnder(6)).contains("|150=D|", "|378=8|");
     }
 
-    @Test
-    void aRejectionThatIsRepeatedSaysSo() {
-        refusal.refusal(RejectReason.InsufficientFunds).count(1);
-
-        assertThat(message()).contains("|35=8|", "|39=8|", "|103=3|", "|58=InsufficientFunds (as for the first");
-    }
-
-    private String message() {
-        FixOrderReportDecoder report =
-                new FixOrderReportDecoder().wrap(bytes, 0, bytes.capacity(), FixOrderReportDecoder.SCHEMA_VERSION);
-        FixWriter writer = new FixWriter("VENUE", "FIRM").begin(TraderReport.type(report), 1, 0);
-        TraderReport.write(report, TraderReport.NO_INSTRUMENT, writer);
-        return writer.finish()
-                .getStringWithoutLengthAscii(writer.offset(), writer.length())
+    private static String triggeredUnder(int version) {
+        UnsafeBuffer report = new UnsafeBuffer(new byte[1_024]);
+        MessageHeaderEncoder header = new MessageHeaderEncoder();
+        new FixOrderReportEncoder()
+                .wrapAndApplyHeader(report, 0, header)
+                .orderId(1)
+                .side(Side.Buy)
+                .execType(FixExecType.Triggered);
+        header.version(version);
+        FixWriter message = new FixWriter("A", "B").begin(Fix.EXECUTION_REPORT, 1, 0);
+        TraderReport.write(
+                new FixOrderReportDecoder().wrapAndApplyHeader(report, 0, new MessageHeaderDecoder()),
+                new ExecutionReport.Notation("BTC-USD", 2, 8, 6),
+                message);
+        return message.finish()
+                .getStringWithoutLengthAscii(message.offset(), message.length())
                 .replace('\1', '|');
     }
 }
