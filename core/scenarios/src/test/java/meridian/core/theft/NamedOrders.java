@@ -129,6 +129,8 @@ final class NamedOrders {
             if (byFix && !cancels) {
                 own.tag = newTag;
                 takers.put(new Name(account, own.tag), own);
+            } else if (byFix) {
+                takers.putIfAbsent(new Name(account, newTag), own); // The cancel's ClOrdID is the order's last name.
             }
         }
     }
