@@ -444,6 +444,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [950](950-rules-for-a-core-in-lanes.md) Rules for a core in lanes
 - [960](960-raft-as-one-state-machine.md) Raft as one state machine
 - [970](970-leads-after-the-mends-of-version-6.md) Leads after the mends of version 6
+- [1000](1000-the-age-of-a-resent-order.md) The age of a resent order
 - [1130](1130-a-host-that-withholds-the-processors.md) A host that withholds the processors
 
 ## Bugs

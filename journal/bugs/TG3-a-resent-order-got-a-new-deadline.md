@@ -1,6 +1,6 @@
 # TG3: A resent order without a deadline could execute at any age
 
-Status: partly fixed. Within one timeline, a binary order that has a deadline of 0 and is resent is still given a fresh one.
+Status: partly fixed. What is left has the very bytes of a program that connects for each order.
 
 Found by: reading `protocol.md`, at 908eb3d2.
 
@@ -16,18 +16,28 @@ The front end gave such an order a deadline of 1.5 s after it had read it, at ea
 
 In the first second after a login that resumes an earlier timeline, an order without a deadline is given one that has passed. So none outlives a restart of the venue.
 
+Once version 6 is final, the venue also knows how each connection ended. If the client closed it with nothing left at the front end, the logout record carries a `HangUp`. After any other end the next `LoggedIn` has `afterCut`, and for a second an order without a deadline counts as sent when the session was last up to date (`LastOrders`). [Journal 1000](../1000-the-age-of-a-resent-order.md) has the options.
+
 ## What failed
 
 That rule was first built for every login that resumes, since resends come first and at once. A tester then showed that a program which connects for each order, and sets no deadline, never traded again: ten orders of ten were rejected, and 0.5.0 took them all (TA4). Its new order has the very bytes of a resent one.
 
 Requiring a deadline would stop the same program, and the released manual allows 0.
 
-What could tell the two apart is how the earlier connection ended. If the client itself closed it, the front end has read all that was sent, and nothing is left to resend. The logout record does not say that, so it would take a new field there and in `LoggedIn`. A client that logs in with no memory of the past, and resends all the same, would still escape.
+## Still open
+
+Three resends still get a fresh deadline. Each sends the same bytes at the same times as a program that the released manual allows, so only refusing a deadline of 0 would stop them.
+
+| The resend | The program that it looks like |
+|---|---|
+| A proxy swallowed the order, and then closed its connection to the venue | One that connects for each order |
+| It comes over a second after `LoggedIn` | One that was idle when it was cut off, and trades later |
+| Its login asks for response 0 | One that has been restarted, and trades at once |
 
 ## Test
 
-`TimelineTest.anOrderWithoutADeadlineDoesNotOutliveItsTimeline` in `frontend/orders`. `norIsItGivenAFreshOneWhenItIsResent` is expected to fail.
+`TimelineTest.anOrderWithoutADeadlineDoesNotOutliveItsTimeline` in `frontend/orders`. `ResentOrdersTest` has a move, an outage and a second cut, and the program that connects for each order. Its `anOrderThatAProxySwallowedBeforeItHungUpGetsNoFreshDeadline` is expected to fail.
 
 ## Cost
 
-A client that sets no deadlines has its new orders rejected too, for a second after its first login in a new timeline. Both libraries set them.
+A client that sets no deadlines has its new orders rejected too, for a second after its first login in a new timeline. The same holds after a broken connection, from 1.5 s after its last order. Both libraries set them.

@@ -660,6 +660,8 @@
     <field name="timelineId" id="4" type="int64" sinceVersion="3"/>
     <field name="firstResponse" id="5" type="int64" sinceVersion="3"/>
   </sbe:message>
+  <sbe:message name="HangUp" id="98" sinceVersion="6">
+  </sbe:message>
   <sbe:message name="Genesis" id="61">
     <field name="rules" id="1" type="uint8"/>
     <field name="witnesses" id="2" type="NodeIds"/>
@@ -777,6 +779,7 @@
     <field name="accountId" id="5" type="int32"/>
     <field name="epoch" id="6" type="int32"/>
     <field name="token" id="7" type="int64"/>
+    <field name="afterCut" id="8" type="Flag" sinceVersion="6"/>
   </sbe:message>
   <sbe:message name="LoggedOut" id="101">
     <field name="sequence" id="1" type="int64"/>

@@ -161,7 +161,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         switch (kind) {
             case REQUEST -> requests.onRequest(writerId);
             case LOGIN -> nodeRecords.onLogin(writerId);
-            case LOGOUT -> admin.members().onLogout(writerId);
+            case LOGOUT -> nodeRecords.onLogout(writerId);
             case SERVICE -> onService(writerId);
             case TICK -> onTick();
         }

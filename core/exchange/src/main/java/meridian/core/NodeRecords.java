@@ -12,6 +12,7 @@ import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.DiskReportDecoder;
 import meridian.protocol.sbe.FenceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
+import meridian.protocol.sbe.HangUpDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.LoginDecoder;
 import meridian.protocol.sbe.MoveWitnessesDecoder;
@@ -79,6 +80,13 @@ final class NodeRecords {
             refuse();
         }
         recentStarts.onLogin(session, state.venue.nowNanos());
+    }
+
+    void onLogout(int session) {
+        if (input.isWhole(HangUpDecoder.TEMPLATE_ID, HangUpDecoder.BLOCK_LENGTH)) {
+            admin.members().onHangUp(session);
+        }
+        admin.members().onLogout(session);
     }
 
     void onService(int node) {

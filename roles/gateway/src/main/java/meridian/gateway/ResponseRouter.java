@@ -40,6 +40,7 @@ final class ResponseRouter implements Role {
     private final ReplicaContext replica;
     private final WasteLedger waste = new WasteLedger();
     private final LostOrders lostOrders = new LostOrders();
+    private final LastOrders lastOrders = new LastOrders();
     private final FormerHolders formerHolders = new FormerHolders();
     private final AbandonedSessions abandoned;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -82,6 +83,7 @@ final class ResponseRouter implements Role {
         }
         waste.onResponse(sessionId, templateId, message, offset);
         lostOrders.onResponse(sessionId, templateId, message, offset);
+        lastOrders.onResponse(sessionId, templateId, message, offset);
         if (followed != null) {
             followed.onResponse(sessionId);
         }
@@ -232,6 +234,7 @@ final class ResponseRouter implements Role {
                                 verdict,
                                 lostOrders.beforeNewestLogin(claim.sessionId()),
                                 hasFirstResponse(claim, verdict),
+                                lastOrders.nanosOf(claim.sessionId()),
                                 replica.venueNanos())
                         .answer(question));
     }

@@ -37,9 +37,15 @@ final class WasteLedger {
         }
     }
 
-    Standing standing(int sessionId, LoginVerdict verdict, int ordersLost, boolean hasFirstResponse, long venueNanos) {
+    Standing standing(
+            int sessionId,
+            LoginVerdict verdict,
+            int ordersLost,
+            boolean hasFirstResponse,
+            long lastOrderNanos,
+            long venueNanos) {
         if (!verdict.admits()) {
-            return new Standing(verdict, 0, 0, 0, false);
+            return new Standing(verdict, 0, 0, 0, false, 0);
         }
         long recentLogins =
                 (logins.owedNanos(sessionId, venueNanos) + Waste.PROBATION_NANOS - 1) / Waste.PROBATION_NANOS;
@@ -50,6 +56,7 @@ final class WasteLedger {
                 (int) (Math.min(LARGEST_NANOS, owedNanos) / UNIT_NANOS),
                 (int) recentLogins,
                 ordersLost,
-                hasFirstResponse);
+                hasFirstResponse,
+                lastOrderNanos);
     }
 }

@@ -23,6 +23,9 @@ public interface Ingress extends AutoCloseable {
     /** Numbered only if the session is logged in at this epoch. The record has no payload. */
     void logout(int sessionId, int epoch);
 
+    /** The same with a payload, which says how the connection ended. */
+    void logout(int sessionId, int epoch, DirectBuffer payload, int length);
+
     /** A message in this node's own name, numbered once. */
     void service(DirectBuffer payload, int offset, int length);
 

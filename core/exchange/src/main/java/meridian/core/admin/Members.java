@@ -282,8 +282,9 @@ public final class Members {
             int sessionId, LoginDecoder login, boolean passwordStands, long timelineId, long firstResponse) {
         if (session.find(sessionId)) {
             onLogout(sessionId);
+            boolean afterCut = version.finalised() >= 6 && logins.wasCut(sessionId);
             logins.logIn(sessionId, login.gatewayId(), login.gatewayIncarnation());
-            responses.loggedIn(session, logins.epoch(sessionId), login.token());
+            responses.loggedIn(session, logins.epoch(sessionId), login.token(), afterCut);
             session.setOutdated(timelineId != 0 && timelineId != timelines.currentId());
             if (!session.isOutdated()) {
                 long first = firstResponse > 0 ? firstResponse : Long.MAX_VALUE;
@@ -316,6 +317,13 @@ public final class Members {
                 responseEnds.recordInCase(id, session.lastResponseNumber()); // Its login may be among what was lost.
             }
         });
+    }
+
+    /** The client itself has ended the connection, and all that it sent is in the sequence. */
+    public void onHangUp(int sessionId) {
+        if (version.finalised() >= 6 && session.find(sessionId) && logins.isLoggedIn(logins.check(sessionId))) {
+            logins.noteHangUp(sessionId);
+        }
     }
 
     public void onLogout(int sessionId) {

@@ -11,6 +11,7 @@ import meridian.protocol.StreamHistory;
 
 /** The seldom used half of each session. */
 public final class Logins extends DenseTable {
+    private static final long NANOS_PER_MILLI = 1_000_000;
     private static final int WIDTH = 16;
     private static final Layout LAYOUT = new Layout("login", WIDTH);
     private static final Column OPENED = LAYOUT.unsigned("opened", Layout.FLAG_BITS);
@@ -21,12 +22,15 @@ public final class Logins extends DenseTable {
     private static final Column NEXT_OF_ACCOUNT = LAYOUT.unsigned("nextSessionId", Layout.ID_BITS);
     private static final Column LAST_OF_ACCOUNT = LAYOUT.unsigned("lastSessionId", Layout.ID_BITS);
     private static final Column ROLES = LAYOUT.unsigned("roles", Byte.SIZE);
+    private static final Column HUNG_UP = LAYOUT.unsigned("hungUp", Layout.FLAG_BITS);
     private static final Column REPORTS = LAYOUT.number("clearingReports");
     private static final Column SINCE_LAST_REPORT = LAYOUT.number("sinceLastReport");
     private static final Column[] CREDENTIAL = LAYOUT.numbers("credential", Credential.LENGTH / Long.BYTES);
     private static final Column FIRST_SENT = LAYOUT.number("firstSentInTimeline");
     private static final Column FIRST_IN_DOUBT = LAYOUT.number("firstInDoubt");
     private static final Column KEY_NONCE = LAYOUT.number("keyNonce");
+    private static final Column LONGEST_LIFETIME =
+            LAYOUT.unsigned("longestLifetimeMillis", 44); // Enough for any deadline.
 
     /** No part of the state: it tells those who read this copy when to look at a credential again. */
     private long credentialsSet;
@@ -93,6 +97,7 @@ public final class Logins extends DenseTable {
 
     public void logIn(int session, int gatewayId, int gatewayIncarnation) {
         set(session, LOGGED_IN, true);
+        set(session, HUNG_UP, false);
         set(session, EPOCH, epoch(session) + 1);
         set(session, GATEWAY, gatewayId);
         set(session, GATEWAY_INCARNATION, gatewayIncarnation);
@@ -120,6 +125,26 @@ public final class Logins extends DenseTable {
 
     public void logOut(int session) {
         set(session, LOGGED_IN, false);
+    }
+
+    public void noteHangUp(int session) {
+        set(session, HUNG_UP, true);
+    }
+
+    /** Whether requests can have been lost with its last connection. */
+    public boolean wasCut(int session) {
+        return epoch(session) > 0 && !is(session, HUNG_UP);
+    }
+
+    /** The furthest ahead that it has set a deadline, or 0 if it keeps to the usual lifetime. */
+    public long longestLifetimeNanos(int session) {
+        return get(check(session), LONGEST_LIFETIME) * NANOS_PER_MILLI;
+    }
+
+    public void noteLifetime(int session, long nanos) {
+        if (nanos > longestLifetimeNanos(session)) {
+            set(session, LONGEST_LIFETIME, nanos / NANOS_PER_MILLI);
+        }
     }
 
     public boolean isLoggedIn(int session) {

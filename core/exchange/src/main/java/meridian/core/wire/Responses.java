@@ -89,12 +89,13 @@ public final class Responses {
                 outlets.open(new StatementStartEncoder()::wrapAndApplyHeader, StatementStartEncoder.BLOCK_LENGTH);
     }
 
-    public void loggedIn(Session session, int epoch, long token) {
+    public void loggedIn(Session session, int epoch, long token, boolean afterCut) {
         loggedIn.encoder
                 .nextClientOrderId(session.nextClientOrderId())
                 .accountId(session.account())
                 .epoch(epoch)
-                .token(token);
+                .token(token)
+                .afterCut(afterCut ? Flag.Yes : Flag.No);
         send(loggedIn, session);
     }
 

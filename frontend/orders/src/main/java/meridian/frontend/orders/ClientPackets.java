@@ -52,7 +52,7 @@ final class ClientPackets implements LinkHandler {
                 case Soup.CLIENT_HEARTBEAT -> onChatter(connection, length);
                 case Soup.DEBUG -> onDebug(connection, packet, offset, length);
                 case Soup.LOGIN_REQUEST -> onLogin(connection, LoginRequest.decode(packet, offset, length));
-                case Soup.LOGOUT_REQUEST -> connection.close();
+                case Soup.LOGOUT_REQUEST -> connection.onClosedByClient();
                 default -> throw new MalformedPacketException("a client's packet has type L, U, R, O or +");
             }
         } catch (MalformedPacketException e) {
@@ -136,7 +136,7 @@ final class ClientPackets implements LinkHandler {
     @Override
     public void onClose(Link link, String reason) {
         if (link.attachment() instanceof Connection connection) {
-            connection.close();
+            connection.onClosedByClient();
         }
     }
 }

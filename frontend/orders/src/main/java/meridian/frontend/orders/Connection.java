@@ -416,6 +416,13 @@ final class Connection extends Client {
         close();
     }
 
+    void onClosedByClient() {
+        if (!closed && session != null) {
+            session.onHangUp();
+        }
+        close();
+    }
+
     void close() {
         if (!closed) {
             closed = true;

@@ -9,6 +9,7 @@ import meridian.platform.Node;
 import meridian.platform.Setting;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.FixRequestDecoder;
+import meridian.protocol.sbe.HangUpEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.ProvenLoginEncoder;
@@ -124,11 +125,16 @@ final class Intake {
 
     /** Returns the request itself, or a copy at offset 0 that has been given a deadline. */
     DirectBuffer withDeadline(DirectBuffer request, int offset, int length) {
+        return withDeadline(request, offset, length, venueNanos());
+    }
+
+    /** The same for a request that counts as sent at that venue time. */
+    DirectBuffer withDeadline(DirectBuffer request, int offset, int length, long sentNanos) {
         if (!Envelope.lacksDeadline(request, offset, length)) {
             return request;
         }
         scratch.putBytes(0, request, offset, length);
-        Envelope.setDeadline(scratch, 0, venueNanos() + OrderEntry.ORDER_LIFETIME_NANOS);
+        Envelope.setDeadline(scratch, 0, sentNanos + OrderEntry.ORDER_LIFETIME_NANOS);
         return scratch;
     }
 
@@ -206,6 +212,13 @@ final class Intake {
 
     void logout(int sessionId, int epoch) {
         ingress.logout(sessionId, epoch);
+        unsent = true;
+    }
+
+    /** A logout that also says that the client has nothing to resend. */
+    void hangUp(int sessionId, int epoch) {
+        new HangUpEncoder().wrapAndApplyHeader(scratch, 0, header);
+        ingress.logout(sessionId, epoch, scratch, node.finalVersion() >= 6 ? Envelope.HEADER_BYTES : 0);
         unsent = true;
     }
 

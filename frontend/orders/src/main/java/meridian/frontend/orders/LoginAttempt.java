@@ -41,7 +41,7 @@ record LoginAttempt(
         replicas.ask(Standing.TOPIC, claim().encode(), new Asker() {
             @Override
             public void onAnswer(DirectBuffer answer, int offset, int length) {
-                then.accept(Standing.decode(answer, offset));
+                then.accept(Standing.decode(answer, offset, length));
             }
 
             @Override

@@ -85,6 +85,10 @@ final class RequestFlow {
         return onProbation;
     }
 
+    boolean hasWaiting() {
+        return waiting > 0;
+    }
+
     int unanswered() {
         return waiting + inFlight;
     }

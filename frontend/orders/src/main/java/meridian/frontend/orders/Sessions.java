@@ -8,6 +8,7 @@ import meridian.delivery.MessageHandler;
 import meridian.delivery.ReplicaPair;
 import meridian.delivery.orders.Standing;
 import meridian.protocol.Envelope;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.soup.Notice.Code;
@@ -110,6 +111,8 @@ final class Sessions implements MessageHandler {
         } else {
             if (connection.resumesAnEarlierTimeline()) {
                 session.expectResendsOfAnEarlierTimeline(loggedIn.time(), attempt.receivedNanos());
+            } else if (attempt.firstResponse() != 0 && loggedIn.afterCut() == Flag.Yes) {
+                session.expectResendsSince(login.standing().lastOrderNanos());
             }
             cursor.onLive(number, message, offset, length);
             started.add(new Started(attempt, login.standing(), session, number, login.missed()));

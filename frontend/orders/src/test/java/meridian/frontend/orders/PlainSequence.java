@@ -91,7 +91,13 @@ final class PlainSequence {
 
         @Override
         public void logout(int sessionId, int epoch) {
-            pending.add(() -> offer(RecordKind.LOGOUT, sessionId, epoch, 0, new UnsafeBuffer(new byte[0])));
+            logout(sessionId, epoch, new UnsafeBuffer(new byte[0]), 0);
+        }
+
+        @Override
+        public void logout(int sessionId, int epoch, DirectBuffer payload, int length) {
+            DirectBuffer copy = copy(payload, 0, length);
+            pending.add(() -> offer(RecordKind.LOGOUT, sessionId, epoch, 0, copy));
         }
 
         @Override

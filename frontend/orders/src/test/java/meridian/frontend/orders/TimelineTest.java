@@ -233,19 +233,6 @@ class TimelineTest {
     }
 
     @Test
-    @ExpectedToFail(value = "TG3: it has the bytes of a new order", withExceptions = AssertionError.class)
-    void norIsItGivenAFreshOneWhenItIsResent() {
-        BareClient first = resume("", 0);
-        venue.runMillis(5_000);
-        BareClient second = BareClient.loggedIn(venue, 2, ALICE, first.last().number() + 1);
-
-        second.request(Messages.order(1));
-        venue.runMillis(10);
-
-        assertThat(second.last()).isInstanceOf(Response.Rejected.class);
-    }
-
-    @Test
     void soIsOneWithAnUnusualDeadline() {
         assertThat(outcomeOfALongDeadline(0)).isInstanceOf(Response.OrderAccepted.class);
     }
@@ -256,7 +243,9 @@ class TimelineTest {
     }
 
     @Test
-    @ExpectedToFail(value = "RC6: unmarked, it has the bytes of a new order", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "RC6: as its session's first, it has the bytes of a new order",
+            withExceptions = AssertionError.class)
     void notEvenALongDeadlineOutlivesItsTimeline() {
         BareClient first = resume("", 0);
         UnsafeBuffer order = Messages.order(1);

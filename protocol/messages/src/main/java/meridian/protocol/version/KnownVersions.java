@@ -20,10 +20,12 @@ import meridian.protocol.sbe.FixOrderReportEncoder;
 import meridian.protocol.sbe.FixRequestEncoder;
 import meridian.protocol.sbe.FollowedThroughEncoder;
 import meridian.protocol.sbe.GuestQueryEncoder;
+import meridian.protocol.sbe.HangUpEncoder;
 import meridian.protocol.sbe.InstrumentAmendedEncoder;
 import meridian.protocol.sbe.InstrumentReportEncoder;
 import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
+import meridian.protocol.sbe.LoggedInEncoder;
 import meridian.protocol.sbe.MarginQueryEncoder;
 import meridian.protocol.sbe.MarginReportEncoder;
 import meridian.protocol.sbe.MassCancelEncoder;
@@ -218,6 +220,11 @@ public final class KnownVersions {
             .withState("tagPage")
             .withState("tagHorizon")
             .withState("tagMemory")
+            // Orders that may be older than their connection.
+            .withMessage(HangUpEncoder.TEMPLATE_ID)
+            .withFields(LoggedInEncoder.TEMPLATE_ID, LoggedInEncoder.afterCutEncodingOffset())
+            .withState("login.hungUp")
+            .withState("login.longestLifetimeMillis")
             // Witnesses that follow the lead to the other site.
             .withMessage(MoveWitnessesEncoder.TEMPLATE_ID)
             // Books that are held after a loss of records, or while the clocks are in doubt.

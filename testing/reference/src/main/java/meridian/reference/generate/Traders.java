@@ -4,6 +4,7 @@ import java.util.List;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelOrderEncoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.HangUpEncoder;
 import meridian.protocol.sbe.LoginEncoder;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
@@ -135,7 +136,11 @@ final class Traders {
     void logInOrOut() {
         int sessionId = dice.spoilInt(dice.pick(world.traders).sessionId());
         if (dice.oneIn(3)) {
-            tape.sendEmpty(RecordKind.LOGOUT, sessionId);
+            if (world.newestVersion() >= 6 && sessionId % 2 == 0) {
+                tape.send(RecordKind.LOGOUT, sessionId, tape.start(new HangUpEncoder()));
+            } else {
+                tape.sendEmpty(RecordKind.LOGOUT, sessionId);
+            }
         } else {
             logIn(sessionId);
         }

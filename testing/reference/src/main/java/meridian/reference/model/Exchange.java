@@ -32,6 +32,7 @@ import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.FreezeWithdrawalsDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
+import meridian.protocol.sbe.HangUpDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.ListAssetDecoder;
@@ -322,6 +323,8 @@ public final class Exchange implements RecordHandler {
             session.requests++;
             requests.perform(session, payload);
         } else if (kind == RecordKind.LOGOUT) {
+            session.hungUp |=
+                    venue.finalVersion >= 6 && session.loggedIn && payload.isWhole(HangUpDecoder.TEMPLATE_ID, 0);
             membership.logOut(session);
         } else if (payload.template() == LoginDecoder.TEMPLATE_ID) {
             LoginDecoder login = payload.read(new LoginDecoder());

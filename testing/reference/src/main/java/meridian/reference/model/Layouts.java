@@ -12,6 +12,7 @@ import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
+import meridian.protocol.sbe.LoggedInDecoder;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.MoveFundsDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
@@ -101,6 +102,7 @@ final class Layouts {
             case ClearingResumeDecoder.TEMPLATE_ID -> ClearingResumeDecoder.clockLossEncodingOffset();
             case ClearingLogonAnsweredDecoder.TEMPLATE_ID ->
                 ClearingLogonAnsweredDecoder.firstUnconfirmedEncodingOffset();
+            case LoggedInDecoder.TEMPLATE_ID -> LoggedInDecoder.afterCutEncodingOffset();
             case RejectedDecoder.TEMPLATE_ID -> RejectedDecoder.finalForTagEncodingOffset();
             case MoveFundsDecoder.TEMPLATE_ID -> MoveFundsDecoder.referenceEncodingOffset();
             default -> message.sbeBlockLength();

@@ -31,7 +31,8 @@ final class Membership {
         venue.countIf(session.outdated, Case.LOGIN_FROM_ANOTHER_TIMELINE);
         session.epoch++;
         session.loggedIn = true;
-        outputs.loggedIn(session, token);
+        outputs.loggedIn(session, token, venue.finalVersion >= 6 && session.epoch > 1 && !session.hungUp);
+        session.hungUp = false;
         if (session.disabled) {
             venue.count(Case.LOGIN_WHILE_DISABLED);
             logOut(session);

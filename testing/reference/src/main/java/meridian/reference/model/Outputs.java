@@ -61,7 +61,7 @@ final class Outputs {
         fix = new FixReports(venue, handler);
     }
 
-    void loggedIn(Session session, long token) {
+    void loggedIn(Session session, long token, boolean afterCut) {
         respond(
                 session,
                 new LoggedInEncoder()
@@ -72,7 +72,8 @@ final class Outputs {
                         .nextClientOrderId(session.requests + 1)
                         .accountId(session.account == null ? 0 : session.account.id)
                         .epoch(session.epoch)
-                        .token(token));
+                        .token(token)
+                        .afterCut(afterCut ? Flag.Yes : Flag.No));
     }
 
     void loggedOut(Session session) {

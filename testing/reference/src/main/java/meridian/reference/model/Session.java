@@ -27,6 +27,8 @@ final class Session {
     final Account account;
 
     boolean cancelOnDisconnect;
+    boolean hungUp;
+    long longestLifetimeNanos;
     long burst;
     long firmBps;
     final Long2ObjectHashMap<Order> ordersByRef = new Long2ObjectHashMap<>();

@@ -1,0 +1,139 @@
+package meridian.frontend.orders;
+
+import static meridian.frontend.orders.SteppedVenue.ALICE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import meridian.client.Response;
+import meridian.protocol.Envelope;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.soup.Soup;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A resend gives an order no new life, whether its deadline is 0 (TG3) or long (RC6). */
+class ResentOrdersTest {
+    private final SteppedVenue venue = SteppedVenue.onTheNewestVersion();
+    private final BareClient first;
+
+    ResentOrdersTest() {
+        venue.startTimeline(0);
+        venue.runMillis(20);
+        first = BareClient.loggedIn(venue, 1, ALICE, 0);
+    }
+
+    @Test
+    void anOrderWithoutADeadlineGetsNoFreshOneWhenItIsResent() {
+        venue.runMillis(5_000);
+        BareClient second = resume(first, 2);
+
+        expectLate(outcome(second, Messages.order(1)));
+
+        venue.runMillis(1_100);
+        assertThat(outcome(second, Messages.order(2))).isInstanceOf(Response.OrderAccepted.class);
+    }
+
+    @Test
+    void norAfterAnOutageInWhichItsFrontEndDied() {
+        outcome(first, Messages.order(1));
+        venue.quorum = false;
+        first.request(Messages.order(2));
+        venue.runMillis(8_000);
+        venue.frontEnd(1).kill();
+        venue.quorum = true;
+        venue.runMillis(300);
+
+        expectLate(outcome(resume(first, 2), Messages.order(2)));
+    }
+
+    @Test
+    void norAfterAConnectionOnWhichNothingWasResent() {
+        venue.runMillis(5_000);
+        BareClient second = resume(first, 2);
+        second.link.close();
+        venue.runMillis(20);
+
+        expectLate(outcome(resume(second, 1), Messages.order(1)));
+    }
+
+    @Test
+    void butAQuickMoveCostsItNothing() {
+        venue.runMillis(5_000);
+        outcome(first, Messages.order(1));
+        venue.runMillis(800);
+
+        assertThat(outcome(resume(first, 2), Messages.order(2))).isInstanceOf(Response.OrderAccepted.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andAProgramMayConnectForEachOrder(boolean saysGoodbye) {
+        BareClient client = first;
+        for (int id = 1; id <= 4; id++) {
+            if (saysGoodbye) {
+                client.send(Soup.packet(Soup.LOGOUT_REQUEST));
+            } else {
+                client.link.close();
+            }
+            venue.runMillis(5_000);
+            client = resume(client, 1 + id % 2);
+
+            assertThat(outcome(client, Messages.order(id))).isInstanceOf(Response.OrderAccepted.class);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "TG3: it has the bytes of such a program", withExceptions = AssertionError.class)
+    void anOrderThatAProxySwallowedBeforeItHungUpGetsNoFreshDeadline() {
+        first.link.close();
+        venue.runMillis(5_000);
+
+        expectLate(outcome(resume(first, 2), Messages.order(1)));
+    }
+
+    @Test
+    void aLongDeadlineIsJudgedByTheLifetimeThatItsSessionUses() {
+        outcome(first, orderForAMinute(1));
+        venue.runMillis(100);
+        UnsafeBuffer unsent = orderForAMinute(2);
+        venue.quorum = false;
+        venue.runMillis(8_000);
+        venue.startTimeline(0);
+        venue.runMillis(300);
+        BareClient second = resume(first, 2);
+
+        assertThat(outcome(second, unsent))
+                .isInstanceOfSatisfying(
+                        Response.Rejected.class,
+                        rejected -> assertThat(rejected.reason()).isEqualTo(RejectReason.VenueRestarted));
+        assertThat(outcome(second, orderForAMinute(3))).isInstanceOf(Response.OrderAccepted.class);
+    }
+
+    private BareClient resume(BareClient earlier, int frontEnd) {
+        BareClient client =
+                BareClient.loggedIn(venue, frontEnd, ALICE, earlier.last().number() + 1);
+        assertThat(client.accepted).isTrue();
+        return client;
+    }
+
+    private Response outcome(BareClient client, UnsafeBuffer order) {
+        client.request(order);
+        venue.runMillis(10);
+        return client.last();
+    }
+
+    private UnsafeBuffer orderForAMinute(long id) {
+        UnsafeBuffer order = Messages.order(id);
+        Envelope.setDeadline(order, 0, venue.epochNanos() + 60_000_000_000L);
+        return order;
+    }
+
+    private static void expectLate(Response outcome) {
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        Response.Rejected.class,
+                        rejected -> assertThat(rejected.reason()).isEqualTo(RejectReason.DeadlinePassed));
+    }
+}
