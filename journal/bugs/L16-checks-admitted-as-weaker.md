@@ -37,5 +37,11 @@ One check that the search for theft still bites asks for any gain from an old de
 The outside test of the later mends named two more. The table of commands' faults no longer kills a command just after it has taken its turn. `OutputFlowTest` no longer pauses the whole process, since the clock that such a pause misled is gone.
 `UpgradeFaultsTest` and `FileCommandFaultsTest` run only with `-Dmeridian.table`, so no ordinary build runs them.
 
-Since FIX delivery [goes by receipts](../890-fix-delivery-by-receipts.md), the outsider cannot demand that only a rejected report comes again. It now lets any report come again, with the same contents, once its session's engine has begun its numbers again or filled a gap.
-That is looser than the manual, which repeats only reports that have no receipt. `ReceiptsTest` holds the exact rule, but on scripted front ends. The outsider should record its answers to those tests, and allow for one that died with its front end.
+## FIX repeats
+
+When FIX delivery began to [go by receipts](../890-fix-delivery-by-receipts.md), the outsider let any report come again once its session's engine had begun its numbers again or filled a gap. The manual repeats only reports that have no receipt.
+
+The outsider's firms now follow each receipt with a TestRequest of their own. Its answer is sequenced, so it shows that the receipt has not died with its front end, and only then is the receipt recorded.
+A repeat that nobody rejected must then follow a doubt, and have a copy between the last receipt before that doubt and its connection's Logon (`Repeats`). `self-test-2` plants a repeat of a report that has a receipt.
+
+Three things are still allowed that the manual does not promise. A report may be repeated although the engine asked for it too, or twice for one doubt. A probe reads only parts of its stream, so its repeats need only a doubt.
