@@ -1,6 +1,6 @@
 # M12: One wrong price feed of three could set the mark, or stop liquidation
 
-Status: partly fixed. No command makes a perpetual with one feed or two any more. One from an earlier release keeps them, and a program that writes its own listings can still ask for them.
+Status: partly fixed. No command makes a perpetual with one feed or two, or takes one into cluster version 6. A program that writes its own requests can still do either.
 
 Found by: a model's test of the rules and a review of the fix for K12, each on real processes.
 
@@ -90,6 +90,9 @@ No rule can make so few feeds safe. Without a quorum, the sequence has no true p
 
 `--allow-fewer-feeds` and the Java client's argument for it are removed. `VenueCommandsTest.aPerpetualOpensOnlyOnceAQuorumOfItsDeclaredFeedsHasSpoken` checks that neither a listing nor `set-feeds` takes fewer than three.
 The runbooks no longer offer to trust the last feed. An operator sets the price by hand, which keeps the book to closing orders.
+
+A book from an earlier release used to keep its feeds for good. Now `cluster-version --activate 6` is refused, naming the books, until each has three or none. `MigrationTest` checks that on a venue of release 0.2.0, whose perpetuals have one.
+To treat such a book as having no quorum instead would have frozen its mark in the middle of an upgrade, which costs the fund too.
 
 The core still honours the field, and that is what is left. To refuse it under a new cluster version, or to let such a book only close, is one condition in `FeedDeclaration`.
 But the benchmark, the outsider's default schedules and its annex all price their perpetuals by one feed. They must first have three, which changes the workload of every fault test, so that has not been done.

@@ -90,6 +90,7 @@ class MigrationTest {
             assertThat(Shell.succeed(directory, "order buy 0.01 BTC-PERP")).containsIgnoringCase("filled");
             assertThatNoRollbackEndsAProtectionUnseen(directory);
             assertThatAnOldNumberIsNotTakenForADate(directory);
+            assertThatNoLoneFeedGetsIntoVersionSix(directory);
             Shell.succeed(directory, "hashes");
             assertNobodyWasFenced(directory);
             Shell.succeed(directory, "down --erase");
@@ -115,6 +116,18 @@ class MigrationTest {
         List.of("--activate 4", "--finalise 4", "--activate 5")
                 .forEach(step -> Shell.succeed(directory, "cluster-version " + step));
         Shell.succeed(directory, "deposit 11 50 USD --reference 2027-01-08");
+    }
+
+    /** Release 0.2.0 priced its example's perpetuals by one feed. */
+    private static void assertThatNoLoneFeedGetsIntoVersionSix(Path directory) {
+        Shell.succeed(directory, "cluster-version --finalise 5");
+        Shell.succeed(directory, "set-feeds ETH-PERP --none");
+        assertThat(Shell.on(directory, "cluster-version --activate 6").output())
+                .contains("three price feeds", ": BTC-PERP. ");
+
+        List.of(71, 72).forEach(id -> Shell.succeed(directory, "open-session " + id + " --kind pricefeed"));
+        Shell.succeed(directory, "set-feeds BTC-PERP 2,71,72");
+        Shell.succeed(directory, "cluster-version --activate 6");
     }
 
     /** As docs/history.md says. */

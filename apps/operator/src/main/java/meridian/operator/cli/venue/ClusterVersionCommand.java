@@ -7,13 +7,17 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import meridian.client.RejectedException;
+import meridian.client.query.ReferenceData.Instrument;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
+import meridian.operator.venue.Catalogue;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.protocol.sbe.InstrumentKind;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.version.ClusterVersions;
 import picocli.CommandLine.ArgGroup;
@@ -113,6 +117,9 @@ public final class ClusterVersionCommand extends OperatorCommand {
                     "cluster version " + version + " counts more memory for sessions and spot bids, and would leave"
                             + " no room for orders. Give the replicas a larger heap first: see docs/runbooks/venue-near-capacity.md");
         }
+        if (version == 6 && furthestReplica(nodes).number("cluster_version") < version) {
+            refuseTooFewFeeds();
+        }
         try {
             return setVersion(version);
         } catch (RejectedException e) {
@@ -123,6 +130,20 @@ public final class ClusterVersionCommand extends OperatorCommand {
             throw lacks(
                     version,
                     venue().cluster().config().node(id).map(NodeConfig::name).orElse("node " + id));
+        }
+    }
+
+    /** No command makes such a book any more, so none is left from this version on. */
+    private void refuseTooFewFeeds() {
+        List<String> unsafe = Catalogue.of(venue()).reference().instruments().stream()
+                .filter(book -> book.kind() == InstrumentKind.Perpetual && book.status() != InstrumentStatus.Delisted)
+                .filter(book -> book.feeds().size() == 1 || book.feeds().size() == 2)
+                .map(Instrument::symbol)
+                .toList();
+        if (!unsafe.isEmpty()) {
+            throw new OperatorException(
+                    "these perpetuals have fewer than three price feeds, so one wrong feed can cost money: "
+                            + String.join(", ", unsafe) + ". Give each at least three with 'meridian set-feeds' first");
         }
     }
 
