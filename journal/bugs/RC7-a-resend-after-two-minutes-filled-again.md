@@ -26,6 +26,8 @@ One that is signed or dated afresh has the very bytes of a new order. To refuse 
 
 Any smaller memory gives two different pasts the same state, and must then either repeat an order or refuse a new one. A Bloom filter fills up, and in the end refuses everything. Demanding that tags rise would refuse random ones, such as UUIDs.
 
+So a remedy that keeps stock clients working can exist, but only outside the core's memory: an index of every tag on each replica's disk. The core does no I/O, so an order would have to wait for that lookup before it is applied, and the index would have to be in snapshots and backups. It has not been built.
+
 ## Test
 
 `TagsTest.noAgeEndsATagWhileThereIsRoom` and `TagMemoryTest`, and for version 5 the tests in `TagsTest` that name it. `TagMemoryTest.aTagOutlastsAnyNumberOfOthers` is expected to fail.

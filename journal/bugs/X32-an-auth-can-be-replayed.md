@@ -15,6 +15,7 @@ A server remembers which address first used each `auth`, and refuses it from any
 It cannot refuse every second use. ccxt opens its two private sockets with the same bytes if it signs them in one millisecond, and the manual lets a program use one `auth` for several.
 We tried taking it once for each path, which would let those two through. Two stock clients with one key then shut each other out in 34 of 200 starts ([the experiment](../../experiments/single-use-auth/run.mjs)).
 Nor can the venue remember for all servers. It spends a signature only under a key's login for orders, which a key that only reads lacks. Any other would displace the server that is trading for it, and no stream could be opened without a leader.
+A copy from the owner's address has the bytes and the source of her own second socket, and Bybit's protocol has no challenge for the server to send, so no remedy for that half keeps stock clients working. The other half needs a memory that all servers share without a leader, which has not been built.
 HTTPS is required beyond loopback, so a copy must come from the client's or the server's side of it.
 
 ## Test
