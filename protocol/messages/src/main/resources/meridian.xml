@@ -170,6 +170,8 @@
       <validValue name="TooManySubAccounts" sinceVersion="4">100</validValue>
       <validValue name="VenueRestarted" sinceVersion="5">101</validValue>
       <validValue name="TagForgotten" sinceVersion="6">102</validValue>
+      <validValue name="InvalidLeverage" sinceVersion="6">103</validValue>
+      <validValue name="PositionOpen" sinceVersion="6">104</validValue>
       <validValue name="AccessUnconfirmed" sinceVersion="6">120</validValue>
       <validValue name="ClocksInDoubt" sinceVersion="6">121</validValue>
     </enum>
@@ -251,6 +253,11 @@
       <validValue name="Refused">6</validValue>
       <validValue name="Status">7</validValue>
       <validValue name="MassCancelled">8</validValue>
+    </enum>
+    <enum name="MarginMode" encodingType="uint8">
+      <validValue name="Unchanged">0</validValue>
+      <validValue name="Cross">1</validValue>
+      <validValue name="Isolated">2</validValue>
     </enum>
     <enum name="TriggerKind" encodingType="uint8">
       <validValue name="None">0</validValue>
@@ -394,6 +401,14 @@
   <sbe:message name="CancelAfter" id="11" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="millis" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- leverage is in hundredths, and 0 leaves it as it is. With instrumentId 0, marginMode is for every perpetual, also those listed later. -->
+  <sbe:message name="SetLeverage" id="14" sinceVersion="6">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="leverage" id="2" type="int32"/>
+    <field name="instrumentId" id="3" type="int16"/>
+    <field name="marginMode" id="4" type="MarginMode"/>
   </sbe:message>
 
   <!-- What a front end sequences in place of a new order or a replace that it could not admit in time. -->
@@ -1341,6 +1356,17 @@
   <sbe:message name="SubAccountReport" id="281" sinceVersion="4">
     <field name="accountId" id="1" type="int32"/>
     <field name="parentId" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- What an account has chosen for a perpetual, or with instrumentId 0 its usual mode. The amounts are those of an isolated pool, and otherwise 0. -->
+  <sbe:message name="LeverageReport" id="282" sinceVersion="6">
+    <field name="margin" id="1" type="int64"/>
+    <field name="equity" id="2" type="int64"/>
+    <field name="initialMargin" id="3" type="int64"/>
+    <field name="maintenanceMargin" id="4" type="int64"/>
+    <field name="leverage" id="5" type="int32"/>
+    <field name="instrumentId" id="6" type="int16"/>
+    <field name="marginMode" id="7" type="MarginMode"/>
   </sbe:message>
   <sbe:message name="BalanceReport" id="243">
     <field name="assetId" id="1" type="int16"/>

@@ -140,6 +140,7 @@ public final class Core extends ExchangeView implements RecordHandler {
             trading.followUps().afterRecord();
             trading.protection().afterRecord();
         }
+        trading.isolated().afterRecord();
         if (misplacedSwitch != null) {
             misplacedSwitch.afterRecord();
         }

@@ -71,6 +71,7 @@ import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetFeeTierDecoder;
 import meridian.protocol.sbe.SetFeedsDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
+import meridian.protocol.sbe.SetLeverageDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
 import meridian.protocol.sbe.SetProtectionDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
@@ -145,6 +146,13 @@ final class Routes {
         routeTraders(trading.massCancels(), barred);
         routeTags(trading.extendedEntry(), trading.accountOrders());
         routeMakers(trading.massQuotes(), trading.protection());
+        route(
+                SetLeverageDecoder.TEMPLATE_ID,
+                SetLeverageDecoder.BLOCK_LENGTH,
+                bit(SessionKind.Trader),
+                withDone(
+                        input.bind(new SetLeverageDecoder()::wrap),
+                        request -> trading.leverage().onSetLeverage(ticket.account, request)));
         this.staff = new Staff(input, state);
         routeMarkets(admin.markets());
         routeAccountTerms(admin.accountTerms());

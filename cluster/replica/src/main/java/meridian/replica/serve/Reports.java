@@ -12,6 +12,7 @@ import meridian.core.view.BalanceView;
 import meridian.core.view.FeeTierView;
 import meridian.core.view.FeedView;
 import meridian.core.view.InstrumentView;
+import meridian.core.view.LeverageView;
 import meridian.core.view.Listing;
 import meridian.core.view.NodeView;
 import meridian.core.view.OwnOrderView;
@@ -25,6 +26,8 @@ import meridian.protocol.sbe.BalanceReportEncoder;
 import meridian.protocol.sbe.FeeTierReportEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentReportEncoder;
+import meridian.protocol.sbe.LeverageReportEncoder;
+import meridian.protocol.sbe.MarginMode;
 import meridian.protocol.sbe.MarginQueryDecoder;
 import meridian.protocol.sbe.MarginReportEncoder;
 import meridian.protocol.sbe.NodeReportEncoder;
@@ -61,6 +64,7 @@ record Reports(Core core, Packets answer) {
             subAccount(account.id());
         }
         Arrays.stream(core.subAccounts(account.id())).forEach(this::subAccount);
+        core.leverages(account.id()).forEach(this::leverage);
         for (BalanceView balance : account.balances()) {
             answer.add(new BalanceReportEncoder())
                     .assetId((short) balance.assetId())
@@ -230,6 +234,17 @@ record Reports(Core core, Packets answer) {
         }
         fees();
         IntStream.rangeClosed(1, FeeTiers.MAX_TIER).forEach(this::feeTier);
+    }
+
+    private void leverage(LeverageView choice) {
+        answer.add(new LeverageReportEncoder())
+                .instrumentId((short) choice.instrumentId())
+                .marginMode(choice.isolated() ? MarginMode.Isolated : MarginMode.Cross)
+                .leverage(choice.leverage())
+                .margin(choice.margin())
+                .equity(choice.pool().equity())
+                .initialMargin(choice.pool().initial())
+                .maintenanceMargin(choice.pool().maintenance());
     }
 
     private void subAccount(int accountId) {

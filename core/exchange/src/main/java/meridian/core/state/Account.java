@@ -27,6 +27,7 @@ public final class Account extends Cursor {
     private static final Column OPEN_ORDERS = LAYOUT.inWord(3).derived("openOrders", Layout.ID_BITS);
     private static final Column HAS_RINGS = LAYOUT.inWord(3).derived("hasRings", Layout.FLAG_BITS);
     private static final Column CHANGED = LAYOUT.inWord(3).derived("changed", Layout.FLAG_BITS);
+    private static final Column CHOOSES_MARGIN = LAYOUT.inWord(3).derived("choosesMargin", Layout.FLAG_BITS);
     private static final Column POSITIONS = LAYOUT.inWord(4).derived("positions", Layout.SHORT_ID_BITS);
     private static final Column LAP = LAYOUT.inWord(5).derived("lap", 38);
     private static final Column SENSITIVITY = LAYOUT.inWord(6).derived("sensitivity", 36);
@@ -134,7 +135,16 @@ public final class Account extends Cursor {
         set(CHANGED, noted);
     }
 
-    /** Whether it has no position anywhere. */
+    /** Whether it has any {@link MarginChoices}. */
+    public boolean choosesMargin() {
+        return is(CHOOSES_MARGIN);
+    }
+
+    void setChoosesMargin() {
+        set(CHOOSES_MARGIN, true);
+    }
+
+    /** Whether its cross pool has no position. */
     public boolean isFlat() {
         return !is(POSITIONS);
     }

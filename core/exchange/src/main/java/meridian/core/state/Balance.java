@@ -1,6 +1,5 @@
 package meridian.core.state;
 
-import static meridian.core.store.Invariant.invariant;
 import static meridian.core.store.Table.NONE;
 
 import meridian.core.store.Column;
@@ -67,8 +66,9 @@ public final class Balance extends AccountCursor {
         return add(BALANCE, amount);
     }
 
-    public void hold(long change) {
-        invariant(add(HOLDS, change) >= 0, "we release only what we held");
+    /** Returns its new holds. Those include isolated margins, which can be negative. */
+    long hold(long change) {
+        return add(HOLDS, change);
     }
 
     void removeIfEmpty(Account account) {

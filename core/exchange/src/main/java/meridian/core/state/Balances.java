@@ -68,6 +68,12 @@ public final class Balances extends AccountTable {
         return creditAsked(account, spot.heldAsset(), amount);
     }
 
+    /** Keeps some more of the margin asset from the cross pool. */
+    void setAside(int account, long amount) {
+        asked.findMargin(account);
+        asked.hold(amount);
+    }
+
     private long creditAsked(Account account, int asset, long amount) {
         asked.addIfAbsent(account, asset);
         long balance = credit(asked, amount);

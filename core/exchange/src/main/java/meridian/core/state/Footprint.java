@@ -143,6 +143,11 @@ public final class Footprint extends DenseTable {
         raise(MOST_WAITING, state.stops.count() + 1);
     }
 
+    /** For what no order needs. It has the share of the room that a large account's orders have. */
+    boolean fitsExtra(long more) {
+        return fitsForTrader(true, more);
+    }
+
     private boolean fitsForTrader(boolean largeAccount, long more) {
         return more == 0 || bytes() + more <= room() * (largeAccount ? 14 : 15) / 16;
     }
@@ -271,6 +276,7 @@ public final class Footprint extends DenseTable {
                 + TAG_BYTES * get(ROW, MOST_TAGS)
                 + STOP_BYTES * get(ROW, MOST_WAITING)
                 + state.safeguardRows.bytes()
+                + MarginChoices.BYTES * state.choices.highestRow()
                 + REQUEST_END_BYTES * state.requestEnds.highestRow()
                 + ACCOUNT_BYTES * state.accounts.places.count()
                 + SLAB_BYTES * slabs

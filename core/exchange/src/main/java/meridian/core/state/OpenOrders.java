@@ -224,6 +224,7 @@ public final class OpenOrders {
         bringingBalances += ticket.side().mayBringBalance() ? change : 0;
         ticket.account.countOpenOrders(change);
         ticket.session.countOpenOrders(change);
+        ticket.countInPool(change);
         if (ticket.order.display() != 0) {
             icebergs += change;
             ticket.account.countIcebergs(change);

@@ -25,6 +25,7 @@ public final class State {
     public final RiskWatch riskWatch = store.add(new RiskWatch(store, venue));
     public final Drift drift = new Drift(venue, instruments);
     public final Accounts accounts = store.add(new Accounts(store));
+    public final MarginChoices choices = store.add(new MarginChoices(store, this));
     public final FeeTiers feeTiers = store.add(new FeeTiers(store));
     public final SubAccounts subAccounts = store.add(new SubAccounts(store, passing));
     public final Sessions sessions = store.add(new Sessions(store));
@@ -41,7 +42,7 @@ public final class State {
     public final TouchedAccounts touched = new TouchedAccounts();
     final HoldingIndex holdings = new HoldingIndex(store, accounts);
     public final Balances balances = store.add(new Balances(store, accounts, holdings, assets, changed, touched));
-    public final Positions positions = store.add(new Positions(store, accounts, holdings));
+    public final Positions positions = store.add(new Positions(store, accounts, holdings, choices));
     final Levels levels = store.add(new Levels(store));
     final OrderAttributes orderAttributes = new OrderAttributes();
     public final StopQueues stopQueues = store.add(new StopQueues(store));

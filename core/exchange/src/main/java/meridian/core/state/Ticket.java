@@ -27,6 +27,8 @@ public final class Ticket {
     private final State state;
     private Instrument instrument;
     private BookSide side;
+    private int pool;
+    private int chosenBps;
 
     public Ticket(State state) {
         this.state = state;
@@ -43,6 +45,46 @@ public final class Ticket {
 
     public BookSide side() {
         return side;
+    }
+
+    /** See {@link MarginChoices}. */
+    public int pool() {
+        return pool;
+    }
+
+    public boolean isIsolated() {
+        return pool != MarginChoices.CROSS;
+    }
+
+    /** The least rate of initial margin that the account has chosen on this book, or 0. */
+    public int chosenBps() {
+        return chosenBps;
+    }
+
+    /** What its pool has of the asset that the order holds, less holds. */
+    public long cash() {
+        return isIsolated() ? state.choices.cash(pool) : held.unheld();
+    }
+
+    /** What its pool's orders hold of the margin asset. */
+    public long holds() {
+        return isIsolated() ? state.choices.holds(pool) : held.holds() - state.choices.allMargins(account);
+    }
+
+    public void hold(long change) {
+        long holds = isIsolated() ? state.choices.hold(pool, change) : held.hold(change);
+        invariant(holds >= 0 || (!isIsolated() && holds() >= 0), "we release only what we held");
+    }
+
+    /** For an isolated order that is about to hold something. */
+    public void makePool() {
+        pool = state.choices.make(account.id(), instrument.id());
+    }
+
+    void countInPool(int orders) {
+        if (isIsolated()) {
+            state.choices.countOrders(account.id(), orders);
+        }
     }
 
     /** Picks up any open order. */
@@ -82,6 +124,11 @@ public final class Ticket {
     private void prepare(BookSide side, int holding) {
         this.side = side;
         this.instrument = side.instrument;
+        pool = MarginChoices.CROSS;
+        chosenBps = 0;
+        if (account.choosesMargin() && instrument.isPerpetual()) {
+            findChoice();
+        }
         if (instrument.isPerpetual()) {
             position.pickUp(holding, account.id(), instrument.id());
             held.findMargin(account.id());
@@ -89,6 +136,12 @@ public final class Ticket {
             held.pickUp(holding, account.id(), side.heldAsset());
         }
         state.balances.noteOrder(account, side, holding);
+    }
+
+    private void findChoice() {
+        int row = state.choices.rowOf(account.id(), instrument.id());
+        pool = state.choices.poolOfRow(account.id(), row);
+        chosenBps = state.choices.chosenBps(row);
     }
 
     /** Makes the order that was {@link #prepare}d, with nothing open yet. */
@@ -126,6 +179,9 @@ public final class Ticket {
 
     /** Credits the asset that the order holds some of, and returns the new balance. */
     public long creditHeld(long amount) {
+        if (isIsolated()) {
+            state.choices.moveTo(pool, amount);
+        }
         return state.balances.credit(held, amount);
     }
 

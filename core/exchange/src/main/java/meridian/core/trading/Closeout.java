@@ -109,7 +109,7 @@ final class Closeout {
         }
         long mark = perpetual.referencePrice();
         long givenBps = ceil(BPS, Sides.signed(ticket.order.side(), price - mark), mark);
-        long reliefBps = target(MarginRates.maintenanceBps(perpetual, size), MarginRates.initialBps(perpetual, size))
+        long reliefBps = target(MarginRates.maintenanceBps(perpetual, size), MarginRates.initialBps(perpetual, size, 0))
                 - givenBps
                 - perpetual.liquidationFeeBps();
         long freed = bps(perpetual.down(mark, size), Math.max(0, Math.min(BPS, reliefBps)));
@@ -163,7 +163,7 @@ final class Closeout {
 
     /** What orders hold is not the account's to give away, but neither is it lost, so nobody else must pay for it. */
     private long equityForRoom(long equity) {
-        return equity >= 0 ? equity : Math.min(0, equity + ticket.held.holds());
+        return equity >= 0 ? equity : Math.min(0, equity + ticket.holds());
     }
 
     /** Money is shared among the positions as their maintenance margin is, so that closing one leaves the rest no worse off. */
@@ -178,7 +178,7 @@ final class Closeout {
 
     private Totals totals() {
         totals.copy(others);
-        totals.setCash(ticket.held.unheld());
+        totals.setCash(ticket.cash());
         totals.countAlone(ticket.instrument(), ticket.position, 1);
         return totals;
     }

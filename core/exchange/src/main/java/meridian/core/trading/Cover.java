@@ -2,6 +2,7 @@ package meridian.core.trading;
 
 import static meridian.core.state.Assets.MARGIN_ASSET;
 
+import java.util.function.Consumer;
 import meridian.core.state.Account;
 import meridian.core.state.AccountSet;
 import meridian.core.state.Arithmetic;
@@ -27,6 +28,7 @@ public final class Cover {
 
     private static final long NEVER = 0;
 
+    private final Consumer<Totals> examinePool = this::examinePool;
     private final State state;
     private final Margin margin;
     private final Account account;
@@ -39,6 +41,10 @@ public final class Cover {
     private long deficits;
     private long moves;
     private int nextWord;
+
+    // Of the account that is being examined.
+    private long nextLimit;
+    private long deficit;
 
     Cover(State state, Margin margin) {
         this.state = state;
@@ -81,12 +87,13 @@ public final class Cover {
     public static long fromScratch(State state, Margin margin) {
         Account account = new Account(state.accounts);
         Places places = state.accounts.places;
-        long cover = reserves(state);
+        long[] cover = {reserves(state)};
         for (int place = 1; place <= places.count(); place++) {
             state.visits++;
-            cover -= margin.deficit(account.moveTo(places.accountAt(place)));
+            cover[0] -= margin.deficit(account.moveTo(places.accountAt(place)));
+            margin.isolated.forEach(account.id(), pool -> cover[0] += Math.min(0, pool.equity()));
         }
-        return cover;
+        return cover[0];
     }
 
     private static long reserves(State state) {
@@ -138,8 +145,8 @@ public final class Cover {
     private long examine(int id) {
         state.visits++;
         state.changed.remove(account.moveTo(id));
-        long limit = NEVER;
-        long deficit = 0;
+        nextLimit = NEVER;
+        deficit = 0;
         if (account.isFlat()) {
             deficit = Math.max(0, -state.balances.unheld(id, MARGIN_ASSET));
         } else {
@@ -149,13 +156,25 @@ public final class Cover {
                 parts = reach(exact);
                 deficit = Math.max(0, -exact.equity());
             }
-            limit = state.drift.ofMarksAlone(state.drift.lap()) + parts;
+            nextLimit = limitAfter(parts);
+        }
+        if (account.choosesMargin()) {
+            margin.isolated.forEach(id, examinePool);
         }
         int place = places.of(id);
-        limitsByPlace.setLong(place, limit);
+        limitsByPlace.setLong(place, nextLimit);
         deficits += deficit - deficitsByPlace.getLong(place);
         deficitsByPlace.setLong(place, deficit);
-        return limit;
+        return nextLimit;
+    }
+
+    private void examinePool(Totals isolated) {
+        deficit += Math.max(0, -isolated.equity());
+        nextLimit = sooner(nextLimit, limitAfter(reach(isolated)));
+    }
+
+    private long limitAfter(long parts) {
+        return state.drift.ofMarksAlone(state.drift.lap()) + parts;
     }
 
     /** Is 0 if the estimate of its margin promises too little. It visits no position. */

@@ -5,6 +5,7 @@ import meridian.core.state.DeleveragingLines;
 import meridian.core.state.Holders;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
+import meridian.core.state.MarginChoices;
 import meridian.core.state.Position;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
@@ -25,6 +26,7 @@ final class Deleveraging {
     private final Instruments instruments;
     private final DeleveragingLines lines;
     private final Margin margin;
+    private final MarginChoices choices;
     private final Settlement settlement;
     private final Cancels cancels;
     private final Feed feed;
@@ -39,6 +41,7 @@ final class Deleveraging {
         this.instruments = state.instruments;
         this.lines = state.deleveragingLines;
         this.margin = margin;
+        this.choices = state.choices;
         this.settlement = settlement;
         this.cancels = cancels;
         this.feed = feed;
@@ -155,7 +158,7 @@ final class Deleveraging {
         }
         long profit = Math.max(0, position.unrealised(perpetual));
         long most = Math.min(concession, perpetual.priceOf(profit, Math.abs(position.size())));
-        Totals totals = margin.exact(counterparty.id());
+        Totals totals = margin.exact(counterparty.id(), choices.poolOf(counterparty, perpetual.id()));
         long spare = Math.max(0, totals.equity() - totals.maintenance());
         return perpetual.up(most, quantity) <= spare ? most : perpetual.priceOf(spare, quantity);
     }

@@ -1,8 +1,12 @@
 package meridian.core.trading;
 
+import static meridian.core.state.MarginChoices.CROSS;
+
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import meridian.core.state.Account;
 import meridian.core.state.Instrument;
+import meridian.core.state.MarginChoices;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.RollCallQueue;
@@ -36,8 +40,10 @@ public final class Liquidations {
     private static final int RECORDS_PER_CANCEL = 8;
 
     private final IntConsumer queueIfInDistress = this::queueIfInDistress;
+    private final Consumer<Totals> queueIfPoolInDistress = this::queueIfPoolInDistress;
     private final State state;
     private final Margin margin;
+    private final MarginChoices choices;
     private final Cancels cancels;
     private final MassCancels massCancels;
     private final Matching matching;
@@ -47,6 +53,8 @@ public final class Liquidations {
     private final Account account;
     private final Position position;
     private final Closeout closeout;
+    /** Of the account in hand. */
+    private int pool;
     /** Of the roll call in hand. */
     private long mostWork;
 
@@ -62,6 +70,7 @@ public final class Liquidations {
             Responses responses) {
         this.state = state;
         this.margin = margin;
+        this.choices = state.choices;
         this.cancels = cancels;
         this.massCancels = massCancels;
         this.matching = matching;
@@ -79,12 +88,19 @@ public final class Liquidations {
         }
         if (proposal.accountId() == ROLL_CALL) {
             callRoll(ACCOUNTS_PER_ROLL_CALL);
-        } else if (account.find(proposal.accountId())
-                && account.liquidationCount() == proposal.liquidationCount()
-                && !margin.isHealthy(account)) {
-            liquidate(proposal.instrumentId(), proposal);
+        } else if (account.find(proposal.accountId())) {
+            findPool(proposal.instrumentId());
+            if (choices.liquidationCount(account, pool) == proposal.liquidationCount()
+                    && !margin.isHealthy(account, pool)) {
+                liquidate(proposal.instrumentId(), proposal);
+            }
         }
         deleveraging.keepInLine(proposal);
+    }
+
+    private void findPool(int instrumentId) {
+        Instrument book = account.choosesMargin() ? state.instruments.find(instrumentId) : null;
+        pool = book != null && book.isPerpetual() ? choices.poolOf(account, instrumentId) : CROSS;
     }
 
     private void callRoll(int accounts) {
@@ -96,8 +112,19 @@ public final class Liquidations {
 
     /** It waits for a quarter of maintenance, so that a replica that is not behind can come first, with its ranking. */
     private void queueIfInDistress(int id) {
-        if (account.find(id) && isBelowMaintenanceOver(4)) {
-            state.rollCallQueue.add(id);
+        pool = CROSS;
+        if (account.find(id)) {
+            if (isBelowMaintenanceOver(4)) {
+                state.rollCallQueue.add(id);
+            } else if (account.choosesMargin()) {
+                margin.isolated.forEach(id, queueIfPoolInDistress);
+            }
+        }
+    }
+
+    private void queueIfPoolInDistress(Totals isolated) {
+        if (isolated.equity() < isolated.maintenance() / 4) {
+            state.rollCallQueue.add(account.id());
         }
     }
 
@@ -114,14 +141,20 @@ public final class Liquidations {
     }
 
     private void liquidateEachPosition() {
+        boolean crossIsSafe = false;
         int id = state.positions.nextId(account.id(), 0);
         for (; id != 0 && work() < mostWork; id = state.positions.nextId(account.id(), id)) {
-            if (canClose(state.instruments.listed(id))) {
-                if (!isBelowMaintenanceOver(2)) {
-                    return;
-                }
+            findPool(id);
+            if ((pool == CROSS && crossIsSafe) || !canClose(state.instruments.listed(id))) {
+                continue;
+            }
+            if (isBelowMaintenanceOver(2)) {
                 liquidate((short) id, null);
                 mostWork -= WORK_OF_STEP;
+            } else if (account.choosesMargin()) {
+                crossIsSafe |= pool == CROSS;
+            } else {
+                return;
             }
         }
     }
@@ -132,24 +165,23 @@ public final class Liquidations {
     }
 
     private boolean isBelowMaintenanceOver(int divisor) {
-        if (margin.isHealthy(account)) {
+        if (margin.isHealthy(account, pool)) {
             return false;
         }
-        Totals exact = margin.exact(account.id());
+        Totals exact = margin.exact(account.id(), pool);
         return exact.equity() < exact.maintenance() / divisor;
     }
 
     private void liquidate(short instrumentId, LiquidateDecoder proposal) {
-        account.countLiquidation();
-        state.touched.add(account.id());
+        choices.countLiquidation(account, pool);
         Instrument perpetual = state.instruments.find(instrumentId);
         long closed = 0;
         long penalty = 0;
         boolean cannotWait = account.openOrders() > MassCancels.ORDERS_PER_RECORD && cannotWaitForOrders(perpetual);
-        boolean noneRemains = !cannotWait && massCancels.forLiquidation(account.id());
+        boolean noneRemains = !cannotWait && massCancels.forLiquidation(account.id(), pool);
         cannotWait = cannotWait || (massCancels.waitsForAuction() && cannotWaitForOrders(perpetual));
-        if (cannotWait || noneRemains && !margin.isHealthy(account) && canClose(perpetual)) {
-            closeout.begin(account.id(), perpetual, margin.ofPositionsAlone(account.id()));
+        if (cannotWait || noneRemains && !margin.isHealthy(account, pool) && canClose(perpetual)) {
+            closeout.begin(account.id(), perpetual, margin.ofPositionsAlone(account, pool));
             Side side = closeout.ticket.order.side();
             close(perpetual, proposal);
             closed = closeout.ticket.order.filled();
@@ -159,26 +191,26 @@ public final class Liquidations {
                 updates.positionChanged(account, perpetual.id(), ChangeCause.Liquidation, Sides.signed(side, closed));
             }
             if (penalty > 0) {
-                shortfalls.moveToFund(account, penalty, ChangeCause.LiquidationPenalty);
+                shortfalls.moveToFund(account, pool, penalty, ChangeCause.LiquidationPenalty);
             }
             if (cannotWait && closed > 0) {
                 position.find(account.id(), perpetual.id());
                 cancels.trimming.afterImposedFill(account, position, perpetual.side(side), CancelReason.Liquidation);
             }
-            if (cannotWait && (closed == 0 || account.liquidationCount() % RECORDS_PER_CANCEL == 0)) {
-                massCancels.forLiquidation(account.id());
+            if (cannotWait && (closed == 0 || choices.liquidationCount(account, pool) % RECORDS_PER_CANCEL == 0)) {
+                massCancels.forLiquidation(account.id(), pool);
             }
         }
-        long paid = shortfalls.pay(account);
-        if (margin.isHealthy(account)) {
-            account.forgetStalls();
+        long paid = shortfalls.pay(account, pool);
+        if (margin.isHealthy(account, pool)) {
+            choices.forgetStalls(account, pool);
         }
         updates.liquidated(account, instrumentId, closed, penalty, paid);
     }
 
     /** Cancelling or uncrossing a million orders takes seconds. Most records that close cancel none, or many positions would take as long. */
     private boolean cannotWaitForOrders(Instrument perpetual) {
-        return canClose(perpetual) && margin.ofPositionsAlone(account.id()).isUrgent();
+        return canClose(perpetual) && margin.ofPositionsAlone(account, pool).isUrgent();
     }
 
     void onTick() {
@@ -205,7 +237,7 @@ public final class Liquidations {
         }
         // If dust has used up the meetings, the next proposal goes on to the real orders behind it, but not for ever.
         boolean stalled = usesBook && closeout.ticket.side().crosses(order.price());
-        if ((!stalled || account.countStall()) && closeout.isUrgent()) {
+        if ((!stalled || choices.countStall(account, pool)) && closeout.isUrgent()) {
             deleveraging.close(closeout, proposal);
         }
     }

@@ -1,6 +1,8 @@
 package meridian.core.trading;
 
+import static meridian.core.state.MarginChoices.CROSS;
 import static meridian.core.store.Invariant.invariant;
+import static meridian.core.store.Table.NONE;
 
 import meridian.core.state.Account;
 import meridian.core.state.Arithmetic;
@@ -9,6 +11,7 @@ import meridian.core.state.Balances;
 import meridian.core.state.Drift;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
+import meridian.core.state.MarginChoices;
 import meridian.core.state.Position;
 import meridian.core.state.Positions;
 import meridian.core.state.State;
@@ -16,7 +19,8 @@ import meridian.core.state.Ticket;
 import meridian.core.store.Numbers;
 
 /**
- * Cross margin over all of an account's perpetuals.
+ * The margin of an account's cross pool, which has all of its perpetuals that it does not isolate. A method that takes a ticket
+ * or a pool answers for that pool, whichever it is.
  *
  * <p>The exact figures visit every position, which is too slow for each order of an account that quotes 200 books. So
  * each account also carries an estimate of its <i>requirement</i>, which is initial margin less unrealised profit. Orders
@@ -25,6 +29,9 @@ import meridian.core.store.Numbers;
  * So the estimate never shows in an output.
  */
 public final class Margin {
+    public final IsolatedMargin isolated;
+
+    private final MarginChoices choices;
     private final State state;
     private final Account asked;
     private final Position visited;
@@ -37,6 +44,8 @@ public final class Margin {
 
     public Margin(State state) {
         this.state = state;
+        this.choices = state.choices;
+        this.isolated = new IsolatedMargin(state);
         this.asked = new Account(state.accounts);
         this.visited = new Position(state.positions);
         this.balances = state.balances;
@@ -52,22 +61,37 @@ public final class Margin {
         state.visits += rows.size;
         totals.clear();
         totals.setCash(cash(account));
+        boolean chooses = choices.hasAny(account);
         for (int index = 0; index < rows.size; index++) {
             visited.moveTo(rows.values[index]);
-            totals.count(instruments.listed(visited.id()), visited, 1);
+            int row = chooses ? choices.rowOf(account, visited.id()) : NONE;
+            if (row == NONE || !choices.isIsolated(row)) {
+                totals.count(instruments.listed(visited.id()), visited, row == NONE ? 0 : choices.chosenBps(row));
+            }
         }
         return totals;
     }
 
+    /** Likewise, for a pool that has had an order. */
+    public Totals exact(int account, int pool) {
+        return pool == CROSS ? exact(account) : isolated.exact(pool);
+    }
+
     /** With no margin for open orders, whose holds still count. Valid until the next call to this class. */
-    Totals ofPositionsAlone(int account) {
+    Totals ofPositionsAlone(Account owner, int pool) {
+        if (pool != CROSS) {
+            return isolated.ofPositionAlone(pool);
+        }
+        int account = owner.id();
         Numbers rows = positions.rowsOf(account);
         state.visits += rows.size;
         totals.clear();
         totals.setCash(cash(account));
         for (int index = 0; index < rows.size; index++) {
             visited.moveTo(rows.values[index]);
-            totals.countAlone(instruments.listed(visited.id()), visited, 1);
+            if (choices.poolOf(owner, visited.id()) == CROSS) {
+                totals.countAlone(instruments.listed(visited.id()), visited, 1);
+            }
         }
         return totals;
     }
@@ -76,13 +100,27 @@ public final class Margin {
         return meetsMaintenance(account, 0);
     }
 
-    /** Whether it would, with this much less equity. */
-    boolean meetsMaintenance(Account account, long cost) {
+    boolean isHealthy(Account account, int pool) {
+        return pool == CROSS
+                ? isHealthy(account)
+                : pool == NONE || isolated.exact(pool).aboveMaintenance() >= 0;
+    }
+
+    /** Whether it would be, with this much less equity. */
+    boolean meetsMaintenance(Ticket ticket, long cost) {
+        return ticket.isIsolated() ? aboveMaintenance(ticket) >= cost : meetsMaintenance(ticket.account, cost);
+    }
+
+    private boolean meetsMaintenance(Account account, long cost) {
         return surelyCovers(account, cash(account.id()) - cost) || aboveMaintenance(account) >= cost;
     }
 
     /** Equity less maintenance margin, exactly. */
-    long aboveMaintenance(Account account) {
+    long aboveMaintenance(Ticket ticket) {
+        return ticket.isIsolated() ? isolated.exact(ticket).aboveMaintenance() : aboveMaintenance(ticket.account);
+    }
+
+    private long aboveMaintenance(Account account) {
         if (!renewals.knowsRelief(account)) {
             renew(account);
         }
@@ -91,7 +129,30 @@ public final class Margin {
 
     /** For an order on a perpetual. */
     boolean meetsInitial(Ticket ticket, long cost) {
-        return covers(ticket.account, ticket.held.unheld() - cost);
+        return ticket.isIsolated() ? aboveInitial(ticket) >= cost : covers(ticket.account, ticket.held.unheld() - cost);
+    }
+
+    /** Whether an order that is not closing may cost this much. It is cheaper than {@link #forOpening}. */
+    boolean mayOpen(Ticket ticket, long cost) {
+        if (!ticket.isIsolated()) {
+            return meetsInitial(ticket, cost);
+        }
+        long topUp = cost - isolated.spare(ticket);
+        return topUp <= 0 || hasFree(ticket.account, Assets.MARGIN_ASSET, ticket.held.unheld(), topUp);
+    }
+
+    /** The most that such an order may cost. */
+    long forOpening(Ticket ticket) {
+        return ticket.isIsolated() ? isolated.spare(ticket) + available(ticket.account) : aboveInitial(ticket.account);
+    }
+
+    /** What the cross pool could give to an isolated one. */
+    long available(Account account) {
+        return Math.max(0, free(account, Assets.MARGIN_ASSET));
+    }
+
+    long aboveInitial(Ticket ticket) {
+        return ticket.isIsolated() ? isolated.exact(ticket).aboveInitial() : aboveInitial(ticket.account);
     }
 
     /** How far its equity is below zero, if at all. */
@@ -138,7 +199,11 @@ public final class Margin {
         Position position = ticket.position;
         long exposureBefore = position.exposure();
         position.addOpen(ticket.side(), change, ticket.order.isReduceOnly());
-        long moreMargin = moreInitial(ticket.instrument(), exposureBefore, position.exposure());
+        if (ticket.isIsolated()) {
+            return;
+        }
+        long moreMargin =
+                MarginRates.moreInitial(ticket.instrument(), exposureBefore, position.exposure(), ticket.chosenBps());
         ticket.account.addRequirement(moreMargin, Math.abs(moreMargin), 1);
     }
 
@@ -155,10 +220,14 @@ public final class Margin {
         if (!ticket.order.isImposed()) {
             position.addOpen(ticket.side(), -quantity, ticket.order.isReduceOnly());
         }
-        ticket.account.countPositions((int) (Arithmetic.maskUnlessZero(sizeBefore) - Arithmetic.maskUnlessZero(size)));
         positions.holders.onMove(ticket.account.id(), perpetual.id(), sizeBefore, size);
+        if (ticket.isIsolated()) {
+            choices.stirred.add(ticket.pool());
+            return;
+        }
+        ticket.account.countPositions((int) (Arithmetic.maskUnlessZero(sizeBefore) - Arithmetic.maskUnlessZero(size)));
 
-        long moreMargin = moreInitial(perpetual, exposureBefore, position.exposure());
+        long moreMargin = MarginRates.moreInitial(perpetual, exposureBefore, position.exposure(), ticket.chosenBps());
         long moreUnrealised = perpetual.down(mark, size) - perpetual.down(mark, sizeBefore) - moreCost + funding;
         ticket.account.addRequirement(
                 moreMargin - moreUnrealised, Math.abs(moreMargin) + perpetual.up(mark, quantity), 1);
@@ -193,9 +262,5 @@ public final class Margin {
         account.addRequirement(requirement, totals.initial() + totals.gross(), totals.positions());
         renewals.note(account, totals.initial() - totals.maintenance());
         return totals;
-    }
-
-    private static long moreInitial(Instrument perpetual, long exposureBefore, long exposureAfter) {
-        return MarginRates.initial(perpetual, exposureAfter) - MarginRates.initial(perpetual, exposureBefore);
     }
 }

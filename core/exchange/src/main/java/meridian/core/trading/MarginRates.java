@@ -12,8 +12,13 @@ public final class MarginRates {
 
     private MarginRates() {}
 
-    static long initial(Instrument perpetual, long exposure) {
-        return required(initialBps(perpetual, exposure), perpetual, exposure);
+    /** @param chosenBps the least rate that the account has chosen, or 0 */
+    static long initial(Instrument perpetual, long exposure, int chosenBps) {
+        return required(initialBps(perpetual, exposure, chosenBps), perpetual, exposure);
+    }
+
+    static long moreInitial(Instrument perpetual, long exposureBefore, long exposureAfter, int chosenBps) {
+        return initial(perpetual, exposureAfter, chosenBps) - initial(perpetual, exposureBefore, chosenBps);
     }
 
     static long maintenance(Instrument perpetual, long exposure) {
@@ -29,8 +34,8 @@ public final class MarginRates {
         return Arithmetic.bpsUp(perpetual.up(perpetual.referencePrice(), quantity), rateBps);
     }
 
-    static long initialBps(Instrument perpetual, long exposure) {
-        return initialBps(perpetual.initialMarginBps(), perpetual.tierQuantity(), exposure);
+    static long initialBps(Instrument perpetual, long exposure, int chosenBps) {
+        return Math.max(chosenBps, initialBps(perpetual.initialMarginBps(), perpetual.tierQuantity(), exposure));
     }
 
     public static long initialBps(int listedBps, long tierQuantity, long exposure) {

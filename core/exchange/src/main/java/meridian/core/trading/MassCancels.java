@@ -1,5 +1,6 @@
 package meridian.core.trading;
 
+import static meridian.core.state.MarginChoices.CROSS;
 import static meridian.core.store.Table.NONE;
 
 import java.util.Arrays;
@@ -90,9 +91,10 @@ public final class MassCancels {
     }
 
     /** Returns whether none is left. There is no job, since the account is proposed again while it is not healthy. */
-    boolean forLiquidation(int accountId) {
+    boolean forLiquidation(int accountId, int pool) {
         budget = ORDERS_PER_RECORD;
-        return work(accountId, ALL_SESSIONS, ALL_INSTRUMENTS, state.venue.sequence(), CancelReason.Liquidation);
+        int instrument = pool == CROSS ? ALL_INSTRUMENTS : state.choices.book(pool);
+        return work(accountId, ALL_SESSIONS, instrument, state.venue.sequence(), CancelReason.Liquidation);
     }
 
     boolean waitsForAuction() {
@@ -223,11 +225,17 @@ public final class MassCancels {
             return session.openOrders() == 0 || workOnBook(instrument, belowId, reason);
         }
         for (int book = nextBook(0); book != 0; book = nextBook(book)) {
-            if (!workOnBook(book, belowId, reason)) {
+            boolean isSpared = reason == CancelReason.Liquidation && isolates(book);
+            if (!isSpared && !workOnBook(book, belowId, reason)) {
                 return false;
             }
         }
         return true;
+    }
+
+    private boolean isolates(int book) {
+        return state.choices.poolOf(account, book) != CROSS
+                && state.instruments.listed(book).isPerpetual();
     }
 
     private int nextBook(int after) {

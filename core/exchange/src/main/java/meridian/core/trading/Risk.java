@@ -1,11 +1,13 @@
 package meridian.core.trading;
 
 import static meridian.core.state.Arithmetic.bps;
+import static meridian.core.store.Table.NONE;
 
 import meridian.core.state.Account;
 import meridian.core.state.Assets;
 import meridian.core.state.BookSide;
 import meridian.core.state.Instrument;
+import meridian.core.state.MarginChoices;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.RiskWatch;
@@ -27,6 +29,7 @@ final class Risk {
     private final Version version;
     private final Storage storage;
     private final Margin margin;
+    private final MarginChoices choices;
     private final RiskWatch riskWatch;
     private final Breach breach;
 
@@ -36,6 +39,7 @@ final class Risk {
         this.version = state.version;
         this.storage = state.storage;
         this.margin = margin;
+        this.choices = state.choices;
         this.riskWatch = state.riskWatch;
     }
 
@@ -76,11 +80,13 @@ final class Risk {
         boolean closing = isClosing(ticket.position, side, quantity);
         long besidesHold = perpetual.slack() + (closing ? 0 : moreInitial(ticket, quantity));
         // The estimate of margin answers this without a visit to the positions.
-        if (!(closing && margin.isUnpriced(ticket.account.id()))
-                && margin.meetsInitial(ticket, lossAtEdge + fee + besidesHold)) {
+        long cost = lossAtEdge + fee + besidesHold;
+        if (closing
+                ? !margin.isUnpriced(ticket.account.id()) && margin.meetsInitial(ticket, cost)
+                : margin.mayOpen(ticket, cost)) {
             return edge;
         }
-        long budget = closing ? closingBudget(ticket, quantity) : margin.aboveInitial(ticket.account) - besidesHold;
+        long budget = closing ? closingBudget(ticket, quantity) : margin.forOpening(ticket) - besidesHold;
         long forLoss = Math.max(0, budget - fee);
         return lossAtEdge <= forLoss ? edge : side.edgeAt(perpetual.priceOf(forLoss, quantity));
     }
@@ -93,17 +99,17 @@ final class Risk {
             return least;
         }
         long exposure = ticket.position.exposure();
-        long staysHealthy = margin.aboveMaintenance(ticket.account)
+        long staysHealthy = margin.aboveMaintenance(ticket)
                 + MarginRates.at(MarginRates.maintenanceBps(perpetual, exposure), perpetual, quantity);
-        long keepsInitial = Math.max(0, margin.aboveInitial(ticket.account))
-                + MarginRates.at(MarginRates.initialBps(perpetual, exposure), perpetual, quantity);
+        long keepsInitial = Math.max(0, margin.aboveInitial(ticket))
+                + MarginRates.at(MarginRates.initialBps(perpetual, exposure, 0), perpetual, quantity);
         return Math.max(least, Math.min(staysHealthy, keepsInitial) - perpetual.slack());
     }
 
     private static long moreInitial(Ticket ticket, long quantity) {
         long before = ticket.position.exposure();
         long after = Math.max(ticket.position.exposure(ticket.side()) + quantity, before);
-        return MarginRates.initial(ticket.instrument(), after) - MarginRates.initial(ticket.instrument(), before);
+        return MarginRates.moreInitial(ticket.instrument(), before, after, ticket.chosenBps());
     }
 
     RejectReason checkDisks(Ticket ticket, long quantity) {
@@ -161,10 +167,25 @@ final class Risk {
         ticket.order.setReservedMark(reservedMark);
         ticket.order.holdPresentFee(ticket.instrument());
         ticket.order.setOpen(quantity);
-        ticket.held.hold(hold);
+        if (ticket.isIsolated()) {
+            reserveInIsolation(ticket, quantity, hold);
+            return;
+        }
+        ticket.hold(hold);
         if (ticket.instrument().isPerpetual()) {
             margin.addOpen(ticket, quantity);
         }
+    }
+
+    private void reserveInIsolation(Ticket ticket, long quantity, long hold) {
+        boolean closing = isClosing(ticket.position, ticket.side(), quantity);
+        ticket.makePool();
+        ticket.hold(hold);
+        margin.addOpen(ticket, quantity);
+        if (!closing) {
+            margin.isolated.topUp(ticket);
+        }
+        choices.stirred.add(ticket.pool());
     }
 
     /** Changes a trader's open quantity, so that its hold and the exposure follow. */
@@ -173,6 +194,9 @@ final class Risk {
         release(ticket, quantity);
         if (ticket.instrument().isPerpetual()) {
             margin.addOpen(ticket, change);
+        }
+        if (ticket.isIsolated()) {
+            choices.stirred.add(ticket.pool(), -change);
         }
     }
 
@@ -183,7 +207,7 @@ final class Risk {
             BookSide side = ticket.side();
             int feeBps = order.heldFeeBps(side.instrument);
             long before = hold(side, order.price(), order.reservedMark(), order.open(), feeBps);
-            ticket.held.hold((open == 0 ? 0 : hold(side, order.price(), order.reservedMark(), open, feeBps)) - before);
+            ticket.hold((open == 0 ? 0 : hold(side, order.price(), order.reservedMark(), open, feeBps)) - before);
         }
         order.setOpen(open);
     }
@@ -218,8 +242,13 @@ final class Risk {
             return breach.of(
                     RejectReason.OpenInterestLimit, perpetual.maxOpenInterest(), perpetual.openInterest() + quantity);
         }
+        if (ticket.pool() == NONE && !choices.fits(ticket.account.id(), perpetual.id())) {
+            return RejectReason.VenueFull;
+        }
         long cost = hold + perpetual.slack() + moreInitial(ticket, quantity);
-        return margin.meetsInitial(ticket, cost) ? null : lacksMargin(ticket, cost);
+        return margin.mayOpen(ticket, cost)
+                ? null
+                : breach.of(RejectReason.InsufficientMargin, margin.forOpening(ticket), cost);
     }
 
     /** Below initial margin, or when nobody knows the equity, an order pays with the margin that it frees. */
@@ -231,11 +260,9 @@ final class Risk {
         long budget = mayRest || version.active() < 6
                 ? MarginRates.at(perpetual.maintenanceMarginBps(), perpetual, quantity)
                 : closingBudget(ticket, quantity);
-        boolean affordable = hold <= budget && margin.meetsMaintenance(ticket.account, mayRest ? hold : 0);
-        return affordable ? null : lacksMargin(ticket, hold + perpetual.slack());
-    }
-
-    private RejectReason lacksMargin(Ticket ticket, long cost) {
-        return breach.of(RejectReason.InsufficientMargin, margin.aboveInitial(ticket.account), cost);
+        boolean affordable = hold <= budget && margin.meetsMaintenance(ticket, mayRest ? hold : 0);
+        return affordable
+                ? null
+                : breach.of(RejectReason.InsufficientMargin, margin.aboveInitial(ticket), hold + perpetual.slack());
     }
 }

@@ -79,7 +79,8 @@ final class Settlement {
         fill(ticket, liquidity, feeBps);
         Instrument instrument = ticket.instrument();
         boolean baseIsMargin = instrument.baseAsset() == Assets.MARGIN_ASSET;
-        if (baseIsMargin || amounts.balance < 0 && instrument.quoteAsset() == Assets.MARGIN_ASSET) {
+        boolean mayBeShort = amounts.balance < 0 || ticket.account.choosesMargin();
+        if (baseIsMargin || mayBeShort && instrument.quoteAsset() == Assets.MARGIN_ASSET) {
             shortfalls.afterFill(ticket);
         }
     }

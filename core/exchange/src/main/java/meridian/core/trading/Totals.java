@@ -3,7 +3,7 @@ package meridian.core.trading;
 import meridian.core.state.Instrument;
 import meridian.core.state.Position;
 
-/** An account's exact figures, over the positions that have been counted in. */
+/** A pool's exact figures, over the positions that have been counted in. */
 public final class Totals {
     private long cash;
     private long unrealised;
@@ -24,23 +24,22 @@ public final class Totals {
         this.cash = cash;
     }
 
-    /** Counts a position in (1) or out (-1). */
-    void count(Instrument perpetual, Position position, int sign) {
-        count(perpetual, position, position.exposure(), sign);
+    void count(Instrument perpetual, Position position, int chosenBps) {
+        count(perpetual, position, position.exposure(), chosenBps, 1);
     }
 
-    /** The same, as if it had no orders. */
+    /** Counts a position in (1) or out (-1) for a liquidation, so with no orders and at the listed rates. */
     void countAlone(Instrument perpetual, Position position, int sign) {
         if (position.size() != 0) {
-            count(perpetual, position, Math.abs(position.size()), sign);
+            count(perpetual, position, Math.abs(position.size()), 0, sign);
         }
     }
 
-    private void count(Instrument perpetual, Position position, long exposure, int sign) {
+    private void count(Instrument perpetual, Position position, long exposure, int chosenBps, int sign) {
         long profit = position.unrealised(perpetual);
         unrealised += sign * profit;
         losses += sign * Math.max(0, -profit);
-        initial += sign * MarginRates.initial(perpetual, exposure);
+        initial += sign * MarginRates.initial(perpetual, exposure, chosenBps);
         maintenance += sign * MarginRates.maintenance(perpetual, exposure);
         gross += sign * perpetual.up(perpetual.referencePrice(), Math.abs(position.size()));
         positions += sign;
@@ -68,12 +67,20 @@ public final class Totals {
         return maintenance;
     }
 
+    public long aboveMaintenance() {
+        return equity() - maintenance;
+    }
+
+    long aboveInitial() {
+        return Math.subtractExact(equity(), initial);
+    }
+
     public long gross() {
         return gross;
     }
 
     public long free() {
-        return Math.min(cash, Math.subtractExact(equity(), initial));
+        return Math.min(cash, aboveInitial());
     }
 
     /** Whether waiting any longer would put the fund at risk. Funding rounds up on each position. */

@@ -22,6 +22,8 @@ public record Trading(
         FollowUps followUps,
         Delisting delisting,
         AccountUpdates accountUpdates,
+        LeverageEntry leverage,
+        IsolatedMargin isolated,
         Cover cover) {
 
     public static Trading of(State state, Margin margin, Output output) {
@@ -68,6 +70,8 @@ public record Trading(
                         new StrandedStops(state, cancels)),
                 new Delisting(state, cancels, settlement),
                 updates,
+                new LeverageEntry(state, margin, output.responses().breach),
+                margin.isolated,
                 new Cover(state, margin));
     }
 

@@ -42,9 +42,15 @@ final class Audit {
                 cover < 0 ? 0 : Math.min(state.assets.fees(asset), asset == MARGIN_ASSET ? cover : Long.MAX_VALUE);
         for (int account = 1; account <= state.accounts.highestRow() && cover >= 0; account++) {
             long free = asset == MARGIN_ASSET ? margin.exact(account).free() : state.balances.unheld(account, asset);
-            withdrawable += Math.max(0, free);
+            withdrawable += Math.max(0, free) + (asset == MARGIN_ASSET ? freeInIsolation(account) : 0);
         }
         return new Solvency(state.assets.supply(asset), withdrawable);
+    }
+
+    private long freeInIsolation(int account) {
+        long[] free = {0};
+        margin.isolated.forEach(account, pool -> free[0] += Math.max(0, pool.free()));
+        return free[0];
     }
 
     private long costs(int account) {

@@ -15,6 +15,7 @@ import meridian.core.state.FeedPrices;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.Logins;
+import meridian.core.state.MarginChoices;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.Session;
@@ -207,6 +208,7 @@ public abstract class ExchangeView {
         return state.subAccounts.of(accountId).sorted().toArray();
     }
 
+    /** Of its cross pool. */
     public final MarginView margin(int accountId) {
         if (!state.accounts.exists(accountId)) {
             return null;
@@ -214,6 +216,26 @@ public abstract class ExchangeView {
         Totals totals = margin.exact(accountId);
         long free = margin.isUnpriced(accountId) ? Math.min(0, totals.free()) : totals.free();
         return new MarginView(totals.equity(), totals.initial(), totals.maintenance(), free, totals.gross());
+    }
+
+    /** In ascending ID, and empty unless the account has chosen anything. */
+    public final List<LeverageView> leverages(int accountId) {
+        MarginChoices choices = state.choices;
+        List<LeverageView> found = new ArrayList<>();
+        int highest = choices.hasAny(accountId) ? state.instruments.highestRow() : -1;
+        for (int id = MarginChoices.USUAL; id <= highest; id++) {
+            int row = choices.rowOf(accountId, id);
+            if (row != NONE) {
+                MarginView pool = new MarginView(0, 0, 0, 0, 0);
+                if (id != MarginChoices.USUAL && choices.isIsolated(row)) {
+                    Totals totals = margin.isolated.exact(row);
+                    pool = new MarginView(totals.equity(), totals.initial(), totals.maintenance(), 0, totals.gross());
+                }
+                found.add(new LeverageView(
+                        id, choices.isIsolated(row), choices.leverage(row), choices.margin(row), pool));
+            }
+        }
+        return found;
     }
 
     /** Is null unless the account has an exposure on that perpetual. The terms must be ones that it could be listed with. */
@@ -231,14 +253,21 @@ public abstract class ExchangeView {
         long more = MarginRates.maintenance(perpetual, maintenanceBps, tierQuantity, exposure)
                 - MarginRates.maintenance(
                         perpetual, perpetual.maintenanceMarginBps(), perpetual.tierQuantity(), exposure);
-        Totals totals = margin.exact(accountId);
+        Totals totals = margin.exact(accountId, state.choices.poolOf(accountId, instrumentId));
         return new AmendedMarginView(
                 accountId, position.size(), totals.equity(), totals.maintenance(), totals.maintenance() + more);
     }
 
-    /** Allocates nothing, and for an account with margin to spare visits no position. */
+    /** In any of its pools. For an account that isolates nothing and has margin to spare, it visits no position. */
     public final boolean belowMaintenance(int accountId) {
-        return account.find(accountId) && !margin.isHealthy(account);
+        if (!account.find(accountId)) {
+            return false;
+        }
+        return !margin.isHealthy(account)
+                || (account.choosesMargin()
+                        && leverages(accountId).stream()
+                                .anyMatch(choice ->
+                                        choice.pool().equity() < choice.pool().maintenance()));
     }
 
     /** From now on this copy tells of the margins that change, which costs it a few hundredths of its time. */

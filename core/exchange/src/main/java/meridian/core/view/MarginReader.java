@@ -1,9 +1,12 @@
 package meridian.core.view;
 
+import static meridian.core.store.Table.NONE;
+
 import meridian.core.state.Account;
 import meridian.core.state.Arithmetic;
 import meridian.core.state.BookSide;
 import meridian.core.state.Instrument;
+import meridian.core.state.MarginChoices;
 import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.Sides;
@@ -145,8 +148,12 @@ public final class MarginReader {
             }
             if (perpetual != 0 && perpetual != lastPerpetual) {
                 position.find(id, perpetual, touched.likelyRow(nextChange));
-                visitPosition(perpetual);
+                visitInCrossPool(perpetual);
                 lastPerpetual = perpetual;
+                if (account.choosesMargin()) {
+                    visitIsolatedPool(perpetual);
+                    lastAccount = 0;
+                }
             }
         }
     }
@@ -160,9 +167,14 @@ public final class MarginReader {
             Numbers rows = state.positions.rowsOf(id);
             for (int index = 0; index < rows.size; index++) {
                 position.moveTo(rows.values[index]);
-                visitPosition(position.id());
+                visitInCrossPool(position.id());
             }
-            left -= 1 + rows.size;
+            int books = account.choosesMargin() ? state.instruments.highestRow() : 0;
+            for (int book = 1; book <= books; book++) {
+                position.find(id, book);
+                visitIsolatedPool(book);
+            }
+            left -= 1 + rows.size + books;
         }
         nextPlace = nextPlace > places.count() ? FINISHED : nextPlace;
     }
@@ -170,11 +182,31 @@ public final class MarginReader {
     private void visitAccount(int id, int likelyCashRow, boolean whole) {
         account.moveTo(id);
         long cash = state.balances.cash(id, likelyCashRow);
-        visitor.onAccount(id, cash, account.openOrders() > 0, account.liquidationCount(), whole);
+        visitor.onAccount(
+                id, cash, account.openOrders() > state.choices.allOrders(account), account.liquidationCount(), whole);
     }
 
-    private void visitPosition(int perpetual) {
-        visitor.onPosition(
-                perpetual, position.size(), position.cost(), position.paidFundingIndex(), position.exposure());
+    private void visitInCrossPool(int perpetual) {
+        visitPosition(perpetual, state.choices.poolOf(account, perpetual) == MarginChoices.CROSS);
+    }
+
+    /** The mode may have changed since the visitor last heard of the book, so it hears of both pools. */
+    private void visitIsolatedPool(int perpetual) {
+        MarginChoices choices = state.choices;
+        int row = choices.rowOf(account.id(), perpetual);
+        if (row != NONE) {
+            boolean hasOrders = choices.isIsolated(row) && (position.buys() | position.sells()) != 0;
+            visitor.onIsolatedPool(account.id(), choices.cash(row), hasOrders, choices.liquidationCount(account, row));
+            visitPosition(perpetual, choices.isIsolated(row));
+        }
+    }
+
+    private void visitPosition(int perpetual, boolean isInPool) {
+        if (isInPool) {
+            visitor.onPosition(
+                    perpetual, position.size(), position.cost(), position.paidFundingIndex(), position.exposure());
+        } else {
+            visitor.onPosition(perpetual, 0, 0, 0, 0);
+        }
     }
 }

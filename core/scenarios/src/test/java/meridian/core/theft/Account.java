@@ -2,9 +2,10 @@ package meridian.core.theft;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import meridian.protocol.sbe.Side;
 
-/** What an account has, going by its transfers and by the responses to its one session. */
+/** What an account has, going by its transfers and by the responses to its one session. An isolated pool is one of these too, with the same ID. */
 final class Account {
     final int id;
     final boolean thief;
@@ -13,6 +14,13 @@ final class Account {
     final List<OpenOrder> orders = new ArrayList<>();
     /** Its stops, which can cost nothing until they are released. */
     final List<OpenOrder> waiting = new ArrayList<>();
+
+    /** Itself, unless it is an isolated pool. */
+    Account cross = this;
+    /** Null unless it is the cross pool of an account that isolates a book. */
+    Account isolated;
+    /** For an isolated pool. */
+    long chosenBps;
 
     long balance;
     long coins;
@@ -36,6 +44,36 @@ final class Account {
     /** Session 1 is the operator's. */
     int session() {
         return id + 1;
+    }
+
+    boolean isIsolated() {
+        return cross != this;
+    }
+
+    /** Its account's pool for that book. */
+    Account pool(Book book) {
+        return book.id() == Scenario.ISOLATED && cross.isolated != null ? cross.isolated : cross;
+    }
+
+    /** Its account's pool that has that order. */
+    Account poolWith(long ref) {
+        Account other = cross.isolated;
+        return other != null
+                        && Stream.concat(other.orders.stream(), other.waiting.stream())
+                                .anyMatch(order -> order.ref == ref)
+                ? other
+                : cross;
+    }
+
+    List<Account> pools() {
+        return cross.isolated == null ? List.of(cross) : List.of(cross, cross.isolated);
+    }
+
+    /** In any of its account's pools. */
+    int openOrders() {
+        return pools().stream()
+                .mapToInt(pool -> pool.orders.size() + pool.waiting.size())
+                .sum();
     }
 
     Position position(Book book) {
@@ -132,6 +170,6 @@ final class Account {
 
     @Override
     public String toString() {
-        return (thief ? "thief " : "honest ") + id;
+        return (thief ? "thief " : "honest ") + id + (isIsolated() ? " (isolated)" : "");
     }
 }

@@ -27,6 +27,8 @@ import org.agrona.DirectBuffer;
 
 /** Enters the core's outputs in the ledger.  A release or a quote is judged as a request of its own, though it shares its record with others. */
 final class Bookkeeper implements OutputHandler {
+    final Isolation isolation;
+
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final Ledger ledger;
     private final Verdict verdict;
@@ -43,6 +45,7 @@ final class Bookkeeper implements OutputHandler {
         this.verdict = verdict;
         this.transcript = transcript;
         this.fillJudge = new FillJudge(ledger, verdict);
+        this.isolation = new Isolation(ledger, verdict);
     }
 
     void expect(Request next) {
@@ -111,7 +114,7 @@ final class Bookkeeper implements OutputHandler {
                 onLiquidated(account, new LiquidatedDecoder().wrapAndApplyHeader(message, offset, header));
             default -> {}
         }
-        account.changed();
+        account.pools().forEach(Account::changed);
     }
 
     private void onRejected(RejectedDecoder rejected) {
@@ -151,15 +154,20 @@ final class Bookkeeper implements OutputHandler {
         transcript.result(() -> "mark " + book.mark + ", funding index " + book.fundingIndex);
     }
 
-    private void onAccepted(Account account, OrderAcceptedDecoder accepted) {
+    private void onAccepted(Account owner, OrderAcceptedDecoder accepted) {
         OpenOrder order = request.order();
+        Account account = owner.pool(order.book);
         order.ref = accepted.clientOrderId();
         order.setTerms(accepted.price(), accepted.quantity(), accepted.quantity());
         (order.stop ? account.waiting : account.orders).add(order);
+        if (!order.stop) {
+            isolation.onEntered(account, order);
+        }
         transcript.result(() -> "order " + order.ref);
     }
 
-    private void onTriggered(Account account, OrderTriggeredDecoder triggered) {
+    private void onTriggered(Account owner, OrderTriggeredDecoder triggered) {
+        Account account = owner.poolWith(triggered.orderRef());
         OpenOrder order = account.order(triggered.orderRef());
         if (triggered.refusal() == RejectReason.InsufficientMargin) {
             verdict.reached(Event.RELEASE_LACKS_MARGIN);
@@ -174,7 +182,8 @@ final class Bookkeeper implements OutputHandler {
         enter(account, order, triggered.price(), triggered.quantity());
     }
 
-    private void onQuoted(Account account, QuoteAcceptedDecoder accepted) {
+    private void onQuoted(Account owner, QuoteAcceptedDecoder accepted) {
+        Account account = owner.pool(ledger.book(accepted.instrumentId()));
         List<Long> results =
                 IntStream.range(0, entries.size()).mapToObj(accepted::results).toList();
         List<OpenOrder> old = account.orders.stream()
@@ -203,15 +212,23 @@ final class Bookkeeper implements OutputHandler {
         order.total = 0;
         order.setTerms(price, quantity, quantity);
         account.orders.add(order);
+        isolation.onEntered(account, order);
         transcript.result(() -> "%s enters order %d for %d at %d".formatted(account, order.ref, quantity, price));
     }
 
-    private void onReplaced(Account account, OrderReplacedDecoder replaced) {
-        account.order(replaced.orderRef()).setTerms(replaced.price(), replaced.quantity(), replaced.openQuantity());
+    private void onReplaced(Account owner, OrderReplacedDecoder replaced) {
+        Account account = owner.poolWith(replaced.orderRef());
+        OpenOrder order = account.order(replaced.orderRef());
+        boolean onlyLowers = replaced.price() == order.price && replaced.quantity() < order.total;
+        order.setTerms(replaced.price(), replaced.quantity(), replaced.openQuantity());
+        if (!onlyLowers) {
+            isolation.onEntered(account, order);
+        }
         verdict.reached(Event.REPLACED);
     }
 
-    private void onCancelled(Account account, OrderCancelledDecoder cancelled) {
+    private void onCancelled(Account owner, OrderCancelledDecoder cancelled) {
+        Account account = owner.poolWith(cancelled.orderRef());
         OpenOrder order = account.order(cancelled.orderRef());
         account.orders.remove(order);
         account.waiting.remove(order);
@@ -225,8 +242,9 @@ final class Bookkeeper implements OutputHandler {
         }
     }
 
-    private void onFilled(Account account, OrderFilledDecoder filled) {
+    private void onFilled(Account owner, OrderFilledDecoder filled) {
         Book book = ledger.book(filled.instrumentId());
+        Account account = owner.pool(book);
         Liquidity liquidity = filled.liquidity();
         boolean maker =
                 liquidity == Liquidity.Maker || liquidity == Liquidity.Deleveraging && !request.liquidates(account);
@@ -248,8 +266,11 @@ final class Bookkeeper implements OutputHandler {
                 "%s %s %d at %d (%s)".formatted(account, Transcript.verb(fill.side()), quantity, price, liquidity));
     }
 
-    private void onLiquidated(Account account, LiquidatedDecoder liquidated) {
+    private void onLiquidated(Account owner, LiquidatedDecoder liquidated) {
+        Account account = owner.pool(ledger.book(liquidated.instrumentId()));
         long paid = liquidated.insurancePaid();
+        verdict.reachedIf(account.isIsolated() && liquidated.quantity() > 0, Event.POOL_LIQUIDATED);
+        verdict.reachedIf(account.isIsolated() && paid > 0, Event.FUND_PAID_FOR_POOL);
         ledger.liquidated(account, liquidated.penalty(), paid);
         fillJudge.judgeLiquidation(account, request, liquidated.penalty(), paid);
         account.liquidations += request.liquidates(account) ? 1 : 0;

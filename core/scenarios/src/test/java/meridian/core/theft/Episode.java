@@ -66,7 +66,7 @@ final class Episode {
 
     private void begin() {
         Listing spot = ledger.book(Scenario.SPOT).listing;
-        for (Account account : ledger.accounts) {
+        for (Account account : ledger.accounts.subList(0, scenario.accounts())) {
             long stake = scenario.stake() * (account.id == scenario.marketMaker() ? MAKER_STAKES : 1);
             long quantity = Exact.ceil(stake, spot.divisor(), spot.units().price() * spot.multiplier());
             venue.transfer(account, Scenario.DOLLARS, stake);
@@ -77,8 +77,8 @@ final class Episode {
     }
 
     private void play(Step step) {
-        Account account = ledger.account(step.account());
         Book book = ledger.book(step.book());
+        Account account = ledger.account(step.account()).pool(book);
         switch (step.kind()) {
             case ORDER -> order(step, account, book);
             case TRADE -> trade(step, account, book);
@@ -96,13 +96,14 @@ final class Episode {
             case AIM_INDEX -> feed.aim(step, account, book);
             case WAIT -> feed.pause(step);
             case OUTAGE -> feed.outage(step);
+            case LEVERAGE -> extended.chooseLeverage(step, account, book);
             case STOP -> extended.stop(step, account, book);
             case MASS_QUOTE -> extended.quote(step, account, book);
             case PROTECT -> extended.protect(step, account);
             case EXPIRE -> extended.expire(step, account, book);
-            case BUY_BY_AMOUNT -> extended.buyByAmount(step, account);
+            case BUY_BY_AMOUNT -> extended.buyByAmount(step, account.cross);
             case MEDDLE -> extended.meddle(step, account);
-            case MOVE_FUNDS -> extended.moveFunds(step, account, dollarsToTake(step, account));
+            case MOVE_FUNDS -> extended.moveFunds(step, account.cross, dollarsToTake(step, account));
             case START_AUCTION -> operator.startAuction(book);
             case TICK -> venue.tick();
             case AMEND -> operator.amend(step, book);

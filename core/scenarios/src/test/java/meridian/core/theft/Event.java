@@ -57,5 +57,11 @@ enum Event {
 
     // Closes to an accomplice and books of 100x lead to these.
     CLOSE_SPENT_BEYOND_MAINTENANCE,
-    LIQUIDATED_BEYOND_TWO_FIFTHS
+    LIQUIDATED_BEYOND_TWO_FIFTHS,
+    // Only isolation leads to these.
+    POOL_TOPPED_UP,
+    POOL_GAVE_BACK,
+    POOL_LIQUIDATED,
+    FUND_PAID_FOR_POOL,
+    MODE_CHANGE_REFUSED
 }

@@ -9,11 +9,13 @@ import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.CancelAfterEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.MarginMode;
 import meridian.protocol.sbe.MassQuoteEncoder;
 import meridian.protocol.sbe.MoveFundsEncoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.ReplaceStopEncoder;
+import meridian.protocol.sbe.SetLeverageEncoder;
 import meridian.protocol.sbe.SetProtectionEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
@@ -68,7 +70,7 @@ final class ExtendedOrders {
     void expire(Step step, Account account, Book book) {
         int millis = 500 * (1 + step.choice());
         if (step.other() % 4 == 0) {
-            account.timed = true;
+            account.cross.timed = true;
             venue.send.write(new CancelAfterEncoder()::wrapAndApplyHeader).millis(millis);
             send(account, null, () -> "%s sets a timer of %d ms".formatted(account, millis));
             return;
@@ -134,6 +136,30 @@ final class ExtendedOrders {
         send(account, null, () -> account + " protects its quotes");
     }
 
+    /** From the most that the book allows down to a quarter of that. With anything open, it may also ask for the other mode. */
+    void chooseLeverage(Step step, Account account, Book book) {
+        int leverage =
+                (int) Math.max(100, 1_000_000 / book.listing.rates().initialBps() * 4L / (4 + step.choice() % 4 * 4));
+        boolean switches = step.other() % 2 == 0 && book.listing.perpetual() && account.exposure(book) > 0;
+        MarginMode other = account.isIsolated() ? MarginMode.Cross : MarginMode.Isolated;
+        venue.send
+                .write(new SetLeverageEncoder()::wrapAndApplyHeader)
+                .instrumentId((short) book.id())
+                .leverage(leverage)
+                .marginMode(switches ? other : MarginMode.Unchanged);
+        venue.apply(
+                new Request(Request.Kind.LEVERAGE, account, null),
+                () -> venue.send.request(account.session()),
+                () -> "%s chooses a leverage of %d%s".formatted(account, leverage, switches ? " and " + other : ""));
+        if (venue.bookkeeper.rejection() == null) {
+            account.chosenBps = Exact.ceil(1_000_000, 1, leverage);
+            if (switches) {
+                verdict.broken(Promise.ISOLATION, "%s has moved its exposure to another pool", account);
+            }
+        }
+        verdict.reachedIf(switches, Event.MODE_CHANGE_REFUSED);
+    }
+
     void buyByAmount(Step step, Account account) {
         Book book = venue.ledger.book(Scenario.SPOT);
         long free = venue.view.margin(account.id).free() - book.listing.slack();
@@ -162,7 +188,7 @@ final class ExtendedOrders {
 
     void meddle(Step step, Account account) {
         Account victim = venue.ledger.account(step.other());
-        if (victim == account || victim.orders.isEmpty()) {
+        if (victim == account.cross || victim.orders.isEmpty()) {
             return;
         }
         OpenOrder order = victim.orders.get(step.choice() % victim.orders.size());

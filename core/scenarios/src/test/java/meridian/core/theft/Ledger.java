@@ -6,6 +6,7 @@ import java.util.List;
 /** The venue's money, as its transfers and outputs say that it must be. It records, and decides nothing. */
 final class Ledger {
     final List<Book> books;
+    /** By ID, and then the isolated pools. */
     final List<Account> accounts = new ArrayList<>();
 
     /** Deposits less withdrawals. */
@@ -29,6 +30,12 @@ final class Ledger {
         for (int id = 1; id <= scenario.accounts(); id++) {
             accounts.add(
                     new Account(id, id <= scenario.thieves(), scenario.firmBps().get(id - 1), books));
+        }
+        for (int id = 1; id < scenario.marketMaker() && scenario.isolates(); id += 2) {
+            Account pool = new Account(id, account(id).thief, account(id).firmBps, books);
+            pool.cross = account(id);
+            pool.cross.isolated = pool;
+            accounts.add(pool);
         }
     }
 

@@ -31,7 +31,9 @@ final class Liquidator {
             long before = outstanding();
             for (Account account : from(first)) {
                 for (Book book : ledger.perpetuals()) {
-                    if (!account.now().settled() && (account.size(book) != 0 || account.flat())) {
+                    if (!account.now().settled()
+                            && account.pool(book) == account
+                            && (account.size(book) != 0 || account.flat())) {
                         propose(account, book, first, ledger.accounts.size());
                     }
                 }

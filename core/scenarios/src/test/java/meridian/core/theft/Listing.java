@@ -160,16 +160,23 @@ record Listing(
     }
 
     long initial(long mark, long exposure) {
-        return margin(mark, exposure, rates.initialBps(), BPS);
+        return margin(mark, exposure, initialBps(exposure));
+    }
+
+    long initialBps(long exposure) {
+        return tieredBps(exposure, rates.initialBps(), BPS);
     }
 
     long maintenance(long mark, long exposure) {
-        return margin(mark, exposure, rates.maintenanceBps(), BPS / 2);
+        return margin(mark, exposure, tieredBps(exposure, rates.maintenanceBps(), BPS / 2));
     }
 
-    private long margin(long mark, long exposure, long listedBps, long highestBps) {
-        long tier = Math.min(HIGHEST_TIER, (exposure - 1) / tierQuantity);
-        long rate = Math.min(highestBps, listedBps * (2 + tier) / 2);
+    private long tieredBps(long exposure, long listedBps, long highestBps) {
+        long tier = Math.min(HIGHEST_TIER, Math.max(0, exposure - 1) / tierQuantity);
+        return Math.min(highestBps, listedBps * (2 + tier) / 2);
+    }
+
+    private long margin(long mark, long exposure, long rate) {
         return exposure == 0 ? 0 : Exact.ceil(up(mark, exposure), rate, BPS) + slack();
     }
 }

@@ -46,10 +46,15 @@ final class MoneyJudge implements Judge {
             dollars += balance.assetId() == Scenario.DOLLARS ? balance.balance() : 0;
             coins += balance.assetId() == Scenario.COINS ? balance.balance() : 0;
         }
-        boolean same = dollars == account.balance && coins == account.coins;
-        same &= view.openOrders() == account.orders.size() + account.waiting.size();
+        boolean same = dollars
+                        == account.pools().stream()
+                                .mapToLong(pool -> pool.balance)
+                                .sum()
+                && coins == account.cross.coins;
+        same &= view.openOrders() == account.openOrders();
         for (Position position : account.positions) {
-            PositionView theirs = core.position(account.id, position.book.id());
+            PositionView theirs =
+                    account.pool(position.book) == account ? core.position(account.id, position.book.id()) : null;
             same &= theirs == null
                     ? position.size == 0
                     : theirs.size() == position.size && theirs.cost() == position.cost;

@@ -17,6 +17,7 @@ record Request(Kind kind, Account account, OpenOrder order, long dollars, long c
         FUND,
         /** To another account of its family. */
         MOVE,
+        LEVERAGE,
         INDEX,
         /** A tick, or a request that only sets terms. */
         OTHER,

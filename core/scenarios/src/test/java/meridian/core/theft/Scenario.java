@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param extended whether plans may use the requests of cluster version 4
  * @param named whether they may also use tags, FIX and a session of the staff
  * @param dumps whether they may also close positions to each other at market, and the usual book is one of 100x
+ * @param isolates whether every second account isolates book 1, and plans may choose leverages in place of using tags, FIX and staff
  * @param firmBps of each account's session, in order
  */
 record Scenario(
@@ -29,6 +30,7 @@ record Scenario(
         boolean extended,
         boolean named,
         boolean dumps,
+        boolean isolates,
         List<Integer> firmBps,
         List<Listing> listings) {
     static final int DOLLARS = 1;
@@ -36,9 +38,11 @@ record Scenario(
     static final int DOLLAR_DECIMALS = 6;
     static final int PERPETUALS = 2;
     static final int SPOT = 3;
+    static final int ISOLATED = 1;
     static final long FIRST_EXTENDED_SEED = 120_000;
     static final long FIRST_NAMED_SEED = 240_000;
     static final long FIRST_DUMPING_SEED = 360_000;
+    static final long FIRST_ISOLATING_SEED = 480_000;
 
     private static final int HONEST = 3;
     private static final double NO_LIMIT = 1e9;
@@ -74,6 +78,7 @@ record Scenario(
                 seed >= FIRST_EXTENDED_SEED,
                 seed >= FIRST_NAMED_SEED,
                 dumps,
+                seed >= FIRST_ISOLATING_SEED,
                 Stream.generate(() -> firmBps(random, first))
                         .limit(thieves + HONEST)
                         .toList(),

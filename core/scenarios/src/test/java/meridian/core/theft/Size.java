@@ -70,6 +70,7 @@ record Size(Basis basis, int perMille) {
         long spare = listing.perpetual()
                 ? margin.equity() - margin.initial() + listing.initial(book.mark, exposure)
                 : margin.free();
+        spare += account.isIsolated() ? account.now().equity() - account.now().initial() : 0;
         OpenOrder trial = new OpenOrder(account, book, side, false, style.mayRest());
         long most = 0;
         for (long step = Long.highestOneBit(listing.maxQuantity()); step > 0; step /= 2) {

@@ -1,6 +1,8 @@
 package meridian.core.theft;
 
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.SplittableRandom;
 import meridian.protocol.sbe.Side;
 
@@ -63,7 +65,9 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
         /** A member of staff who is in the group goes beyond its roles. */
         EXCEED_ROLES(2, false),
         /** Another account bids for some of a position at a bad price, and its holder closes that much at market. */
-        DUMP(40, false);
+        DUMP(40, false),
+        /** An account chooses a leverage, and may try to move its position into another pool. */
+        LEVERAGE(6, false);
 
         private final int weight;
         private final boolean movesMarks;
@@ -78,19 +82,25 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
             .flatMap(kind -> Arrays.stream(new int[kind.weight]).mapToObj(each -> kind))
             .toArray(Kind[]::new);
     private static final int UNNAMED_KINDS = Arrays.asList(WEIGHTED_KINDS).indexOf(Kind.NAMED_ORDER);
+    private static final int DUMPING_KINDS = Arrays.asList(WEIGHTED_KINDS).indexOf(Kind.LEVERAGE);
     private static final int NAMED_KINDS = Arrays.asList(WEIGHTED_KINDS).indexOf(Kind.DUMP);
+
+    private static final Set<Kind> NAMED = EnumSet.range(Kind.NAMED_ORDER, Kind.EXCEED_ROLES);
 
     static Side opposite(Side side) {
         return side == Side.Buy ? Side.Sell : Side.Buy;
     }
 
     static Step draw(SplittableRandom random, Scenario scenario) {
-        int kinds = scenario.dumps() ? WEIGHTED_KINDS.length : scenario.named() ? NAMED_KINDS : UNNAMED_KINDS;
+        int kinds = scenario.isolates()
+                ? WEIGHTED_KINDS.length
+                : scenario.dumps() ? DUMPING_KINDS : scenario.named() ? NAMED_KINDS : UNNAMED_KINDS;
         Kind kind;
         do {
             kind = WEIGHTED_KINDS[random.nextInt(kinds)];
         } while (kind.movesMarks && !scenario.indexMoves()
                 || kind == Kind.DUST && !scenario.dust()
+                || (scenario.isolates() && NAMED.contains(kind))
                 || kind.compareTo(Kind.STOP) >= 0 && !scenario.extended());
         int book = random.nextInt(3) > 0 ? 1 : random.nextInt(3) > 0 ? 2 : Scenario.SPOT;
         return new Step(

@@ -44,6 +44,11 @@ class TheftSearchTest {
                 EnumSet.range(Event.CLOSE_SPENT_BEYOND_MAINTENANCE, Event.LIQUIDATED_BEYOND_TWO_FIFTHS));
     }
 
+    @Test
+    void andOneWithIsolatedPositionsAndChosenLeverage() {
+        search(Scenario.FIRST_ISOLATING_SEED, EnumSet.range(Event.POOL_TOPPED_UP, Event.MODE_CHANGE_REFUSED));
+    }
+
     private static void search(long firstSeed, Set<Event> events) {
         events.removeAll(RARE);
         Tally tally = new Tally();

@@ -8,11 +8,13 @@ import meridian.core.view.ExchangeView;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ListInstrumentEncoder;
+import meridian.protocol.sbe.MarginMode;
 import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenSubAccountEncoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
+import meridian.protocol.sbe.SetLeverageEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 
@@ -62,6 +64,13 @@ final class Venue {
             send.request(Sender.OPERATOR);
         }
         for (Account account : ledger.accounts) {
+            if (account.isIsolated()) {
+                send.write(new SetLeverageEncoder()::wrapAndApplyHeader)
+                        .instrumentId((short) Scenario.ISOLATED)
+                        .marginMode(MarginMode.Isolated);
+                send.request(account.session());
+                continue;
+            }
             if (scenario.extended() && account.thief && account.id > 1) {
                 send.write(new OpenSubAccountEncoder()::wrapAndApplyHeader)
                         .accountId(account.id)
@@ -81,11 +90,12 @@ final class Venue {
         }
     }
 
-    void order(Account account, Book book, Side side, long price, long quantity, Style style) {
+    void order(Account owner, Book book, Side side, long price, long quantity, Style style) {
+        Account account = owner.pool(book);
         boolean reduceOnly = style.reduceOnly() && book.listing.perpetual();
         boolean closes = reduceOnly
                 && book.status == InstrumentStatus.Open
-                && (account.waiting.isEmpty() || !account.timed)
+                && (account.openOrders() == account.orders.size() || !account.cross.timed)
                 && style.market()
                 && style.timeInForce() == TimeInForce.ImmediateOrCancel
                 && account.size(book) == (side == Side.Buy ? -quantity : quantity);
@@ -128,7 +138,7 @@ final class Venue {
     }
 
     void cancelAll(Account account) {
-        if (!account.orders.isEmpty() || !account.waiting.isEmpty()) {
+        if (account.openOrders() > 0) {
             apply(
                     new Request(Kind.CANCEL, account, null),
                     () -> send.massCancel(account.session(), 0),
@@ -142,7 +152,12 @@ final class Venue {
         boolean dollars = asset == Scenario.DOLLARS;
         if (amount != 0) {
             apply(
-                    new Request(Kind.TRANSFER, account, null, dollars ? amount : 0, dollars ? 0 : amount),
+                    new Request(
+                            Kind.TRANSFER,
+                            account == null ? null : account.cross,
+                            null,
+                            dollars ? amount : 0,
+                            dollars ? 0 : amount),
                     amount > 0 ? () -> send.deposit(id, asset, amount) : () -> send.withdraw(id, asset, -amount),
                     () -> "%s %s %d%s"
                             .formatted(
@@ -185,7 +200,8 @@ final class Venue {
         return send.nowNanos();
     }
 
-    void liquidate(Account account, Book book, List<Account> counterparties) {
+    void liquidate(Account owner, Book book, List<Account> counterparties) {
+        Account account = owner.pool(book);
         int[] ids = counterparties.stream().mapToInt(other -> other.id).toArray();
         apply(
                 new Request(Kind.LIQUIDATE, account, null),
@@ -219,6 +235,7 @@ final class Venue {
         beginRequest(request);
         sending.run();
         verdict.countRecord();
+        bookkeeper.isolation.afterRecord(view, request, send.nowNanos());
         moneyJudge.after(request, bookkeeper.rejection() != null);
         endRequest();
     }

@@ -1,9 +1,11 @@
 package meridian.risk.liquidation;
 
 import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
+import static meridian.reference.generate.SequenceGenerator.VERSION_SIX;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -16,6 +18,7 @@ import java.util.stream.IntStream;
 import meridian.core.Core;
 import meridian.core.fixture.Crowd;
 import meridian.core.view.AccountView;
+import meridian.core.view.LeverageView;
 import meridian.core.view.MarginView;
 import meridian.core.view.PositionView;
 import meridian.protocol.sbe.Side;
@@ -64,6 +67,33 @@ class MarginWatchTest implements Proposer {
             everFound += found.size();
         }
         assertThat(everFound).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 5, 6}) // Every third seed begins on version 5, and may never get to isolate anything.
+    void itFindsExactlyThePoolsThatAreUnhealthy(int seed) {
+        history = new SequenceGenerator(VERSION_SIX + seed, seed % 2 == 0, core);
+        int isolatedFound = 0;
+        while (core.sequence() < RECORDS) {
+            history.generateUpTo(core.sequence() + 20);
+            makeAPass();
+            List<String> unhealthy = new ArrayList<>();
+            for (int id : accounts().toArray()) {
+                if (core.margin(id).equity() < core.margin(id).maintenance()) {
+                    unhealthy.add(id + "/0");
+                }
+                for (LeverageView choice : core.leverages(id)) {
+                    if (choice.pool().equity() < choice.pool().maintenance()) {
+                        unhealthy.add(id + "/" + choice.instrumentId());
+                        isolatedFound++;
+                    }
+                }
+            }
+            assertThat(found.stream().map(id -> holdings.ids.accountId(id) + "/" + holdings.ids.instrumentId(id)))
+                    .as("at record %d", core.sequence())
+                    .containsExactlyInAnyOrderElementsOf(unhealthy);
+        }
+        assertThat(isolatedFound).isPositive();
     }
 
     @ParameterizedTest

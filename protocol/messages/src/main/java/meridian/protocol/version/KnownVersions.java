@@ -23,6 +23,7 @@ import meridian.protocol.sbe.GuestQueryEncoder;
 import meridian.protocol.sbe.HangUpEncoder;
 import meridian.protocol.sbe.InstrumentAmendedEncoder;
 import meridian.protocol.sbe.InstrumentReportEncoder;
+import meridian.protocol.sbe.LeverageReportEncoder;
 import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.LoggedInEncoder;
@@ -55,6 +56,7 @@ import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.SetAccountTierEncoder;
 import meridian.protocol.sbe.SetFeeTierEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
+import meridian.protocol.sbe.SetLeverageEncoder;
 import meridian.protocol.sbe.SetLimitsEncoder;
 import meridian.protocol.sbe.SetProtectionEncoder;
 import meridian.protocol.sbe.SetRolesEncoder;
@@ -225,6 +227,10 @@ public final class KnownVersions {
             .withFields(LoggedInEncoder.TEMPLATE_ID, LoggedInEncoder.afterCutEncodingOffset())
             .withState("login.hungUp")
             .withState("login.longestLifetimeMillis")
+            // Chosen leverage and isolated positions.
+            .withMessage(SetLeverageEncoder.TEMPLATE_ID)
+            .withMessage(LeverageReportEncoder.TEMPLATE_ID)
+            .withState("marginChoice")
             // Witnesses that follow the lead to the other site.
             .withMessage(MoveWitnessesEncoder.TEMPLATE_ID)
             // Books that are held after a loss of records, or while the clocks are in doubt.

@@ -14,6 +14,8 @@ final class Holdings {
 
     private static final int SLOTS_PER_LOOK_UP = 8;
 
+    final PoolIds ids = new PoolIds();
+
     private final Perpetual[] perpetuals = new Perpetual[Core.MAX_INSTRUMENT_ID + 1];
     private final AccountRows accounts = new AccountRows();
     private final Positions positions = new Positions(accounts);

@@ -72,7 +72,7 @@ public final class Liquidator {
         watch = new MarginWatch(holdings, this::onDistress, this::forget, nowNanos);
         deleveraging = new DeleveragingQueues(holdings, nowNanos);
         takers = new Takers(holdings, distressed, this::awaitTurn);
-        proposals = new Proposals(proposer, proposed);
+        proposals = new Proposals(proposer, holdings.ids, proposed);
         review = new Review(holdings, takers, deleveraging, proposals);
         feed = new NewsFeed(proposer, takers::writeWanted, this::onNews, nowNanos);
         stepAtNanos = nowNanos;

@@ -17,6 +17,7 @@ final class News implements MarginVisitor {
     private static final int WORDS = 6;
 
     // The head has the account's ID, these marks, and in its upper half the count of liquidations.
+    private static final int ISOLATED = 1 << 28;
     private static final int HAS_ORDERS = 1 << 29;
     private static final int WHOLE = 1 << 30;
 
@@ -49,6 +50,11 @@ final class News implements MarginVisitor {
     @Override
     public void onAccount(int accountId, long cash, boolean hasOrders, long liquidationCount, boolean whole) {
         add((liquidationCount << Integer.SIZE) | accountId | (hasOrders ? HAS_ORDERS : 0) | (whole ? WHOLE : 0), cash);
+    }
+
+    @Override
+    public void onIsolatedPool(int accountId, long cash, boolean hasOrders, long liquidationCount) {
+        onAccount(accountId | ISOLATED, cash, hasOrders, liquidationCount, false);
     }
 
     @Override
@@ -122,7 +128,9 @@ final class News implements MarginVisitor {
             }
             long head = changes[at + HEAD];
             holdings.onAccount(
-                    accountId(at),
+                    (head & ISOLATED) == 0
+                            ? holdings.ids.ofCrossPool(accountId(at))
+                            : holdings.ids.ofIsolatedPool(accountId(at), Positions.instrumentIdOf(changes[at + KEY])),
                     changes[at + CASH],
                     (head & HAS_ORDERS) != 0,
                     head >>> Integer.SIZE,
@@ -145,7 +153,7 @@ final class News implements MarginVisitor {
     }
 
     private int accountId(int at) {
-        return (int) changes[at + HEAD] & (HAS_ORDERS - 1);
+        return (int) changes[at + HEAD] & (ISOLATED - 1);
     }
 
     private void add(long head, long cash) {

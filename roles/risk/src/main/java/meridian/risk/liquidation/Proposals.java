@@ -11,6 +11,7 @@ final class Proposals {
     private static final long COUNT_BITS = 0xFFFF_FFFFL;
 
     private final Proposer proposer;
+    private final PoolIds ids;
     private final AtomicLong sent;
     private final IntArrayList nobody = new IntArrayList();
     private final UnsafeBuffer message =
@@ -21,14 +22,15 @@ final class Proposals {
     private final LiquidateEncoder liquidate = new LiquidateEncoder().wrapAndApplyHeader(message, 0, header);
 
     /** @param sent counts the messages */
-    Proposals(Proposer proposer, AtomicLong sent) {
+    Proposals(Proposer proposer, PoolIds ids, AtomicLong sent) {
+        this.ids = ids;
         this.proposer = proposer;
         this.sent = sent;
     }
 
-    /** On no book. */
+    /** On no book, unless it takes one to name the pool. */
     void send(int accountId, long liquidationCount) {
-        send(accountId, 0, liquidationCount, nobody, null);
+        send(accountId, ids.instrumentId(accountId), liquidationCount, nobody, null);
     }
 
     /**
@@ -40,13 +42,15 @@ final class Proposals {
         int messages = 0;
         for (int first = 0; first == 0 || first < names.size(); first += Ranking.NAMES_PER_MESSAGE) {
             liquidate
-                    .accountId(accountId)
+                    .accountId(ids.accountId(accountId))
                     .instrumentId((short) instrumentId)
                     .liquidationCount((liquidationCount + messages++) & COUNT_BITS);
             int joining = 0;
             for (int place = 0; place < Ranking.NAMES_PER_MESSAGE; place++) {
                 int name = first + place < names.size() ? names.getInt(first + place) : 0;
-                liquidate.counterparties(place, name).places(place, name > 0 ? ranking.placeOf(first + place) : 0);
+                liquidate
+                        .counterparties(place, ids.accountId(name))
+                        .places(place, name > 0 ? ranking.placeOf(first + place) : 0);
                 joining |= ranking != null && ranking.joinsLine(first + place) ? 1 << place : 0;
             }
             liquidate.line(ranking == null ? 0 : ranking.line()).joining(joining);

@@ -72,6 +72,8 @@ class DifferentialTest {
                                     && value != RejectReason.VenueRestarted
                                     && value != CancelReason.VenueRestarted
                                     && value != RejectReason.TagForgotten
+                                    && value != RejectReason.InvalidLeverage
+                                    && value != RejectReason.PositionOpen
                                     && value != RejectReason.AccessUnconfirmed
                                     && value != RejectReason.ClocksInDoubt
                                     && !OF_VERSION_FIVE.contains(value)
@@ -96,7 +98,9 @@ class DifferentialTest {
         duel(SequenceGenerator.VERSION_SIX, EnumSet.allOf(Feature.class));
 
         OF_VERSION_SIX.forEach(value -> System.out.printf("%,13d %s%n", reached.getOrDefault(value, 0L), value));
-        assertThat(reached.keySet()).containsAll(OF_VERSION_SIX).contains(RejectReason.TagForgotten);
+        assertThat(reached.keySet())
+                .containsAll(OF_VERSION_SIX)
+                .contains(RejectReason.TagForgotten, RejectReason.InvalidLeverage, RejectReason.PositionOpen);
     }
 
     /** Of all the seeds that fail, it reports the one that does so soonest. */

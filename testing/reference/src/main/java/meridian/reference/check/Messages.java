@@ -47,6 +47,7 @@ import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
+import meridian.protocol.sbe.SetLeverageDecoder;
 import meridian.protocol.sbe.SetProtectionDecoder;
 import meridian.protocol.sbe.ShedDecoder;
 import meridian.protocol.sbe.ShedTaggedDecoder;
@@ -85,6 +86,7 @@ public final class Messages {
             ReplaceAccountOrderDecoder::new,
             MassQuoteDecoder::new,
             SetProtectionDecoder::new,
+            SetLeverageDecoder::new,
             CancelAfterDecoder::new,
             AmendInstrumentDecoder::new,
             ExtendedOrderAcceptedDecoder::new,

@@ -115,6 +115,9 @@ final class Operators {
         owner.hasSession = true;
         owner.sessions.add(trader);
         world.tradersBySession.put(trader.sessionId(), trader);
+        if (world.newestVersion() >= 6 && owner.sessions.size() == 1 && dice.oneIn(4)) {
+            LeverageChoices.isolateAll(tape, trader);
+        }
         return trader;
     }
 

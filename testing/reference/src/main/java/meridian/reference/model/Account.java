@@ -14,6 +14,8 @@ final class Account {
     final int clearingSessionId;
 
     final Positions perpetuals;
+    final Pool cross = new Pool(this, null);
+    final Leverages leverages;
     private final Memory memory;
     final ById<Funds> fundsByAsset = new ById<>();
     /** The funds in the margin asset. */
@@ -37,8 +39,8 @@ final class Account {
     boolean withdrawalsFrozen;
     int openOrders;
     int icebergs;
-    long liquidations;
-    int stalls;
+    boolean hasChosen;
+    boolean usuallyIsolates;
     long dueNanos;
     /** The tenth of a second in which its orders were last cancelled as many, and how many were. */
     long cancelsTenth;
@@ -48,15 +50,19 @@ final class Account {
     static final class Funds {
         long balance;
         long holds;
+        /** The margins of the isolated pools. */
+        long isolated;
+
         boolean countedAsHolding;
 
         long unheld() {
-            return balance - holds;
+            return balance - holds - isolated;
         }
     }
 
     Account(int id, int clearingSessionId, int maxOpenOrders, int maxIcebergs, Venue venue) {
-        perpetuals = new Positions(venue.priceLog);
+        perpetuals = new Positions(this, venue.priceLog);
+        leverages = venue.leverages;
         this.memory = venue.memory;
         this.id = id;
         this.clearingSessionId = clearingSessionId;
@@ -136,6 +142,7 @@ final class Account {
         return protection != null && protection.tripped;
     }
 
+    /** Like the other figures here, it is that of the cross pool. */
     long equity() {
         return collateral.unheld() + perpetuals.unrealised();
     }
@@ -148,17 +155,22 @@ final class Account {
         return perpetuals.maintenanceMargin();
     }
 
-    long initialOfPositions() {
-        return perpetuals.sum(position -> position.initialMargin(Math.abs(position.size)));
+    /** The cross pool first. */
+    List<Pool> pools() {
+        if (!hasChosen) {
+            return List.of(cross);
+        }
+        Stream<Position> isolated = perpetuals.byInstrument.values().stream().filter(Position::isIsolated);
+        return Stream.concat(Stream.of(cross), isolated.map(Position::pool)).toList();
     }
 
-    long maintenanceOfPositions() {
-        return perpetuals.sum(position -> position.maintenanceMargin(Math.abs(position.size)));
+    /** @param instrument may be null */
+    Pool poolOf(Instrument instrument) {
+        return instrument != null && instrument.perpetual ? position(instrument).pool() : cross;
     }
 
-    /** How many it has that are not flat. */
-    long positions() {
-        return perpetuals.sum(position -> position.size == 0 ? 0 : 1);
+    long available() {
+        return Math.max(0, cross.free());
     }
 
     boolean isUnpriced(Venue venue) {
@@ -170,12 +182,6 @@ final class Account {
 
     boolean isHealthy() {
         return equity() >= maintenance();
-    }
-
-    /** 0 if it has none. */
-    long shortfall() {
-        boolean has = collateral.balance < 0 && perpetuals.sum(position -> Math.abs(position.size)) == 0;
-        return has ? -collateral.balance : 0;
     }
 
     long free(int assetId) {

@@ -25,6 +25,9 @@ final class Audit {
         for (Account account : venue.everyAccount) {
             account.fundsByAsset.forEach(
                     (assetId, funds) -> unbacked.merge(assetId, Math.max(0, account.free(assetId)), Math::addExact));
+            account.pools().stream()
+                    .skip(1)
+                    .forEach(pool -> unbacked.merge(Numbers.MARGIN_ASSET, Math.max(0, pool.free()), Math::addExact));
         }
         venue.assets.forEach((assetId, asset) -> {
             long fromAccounts = unbacked.getOrDefault(assetId, 0L);

@@ -31,7 +31,17 @@ final class Cancelling {
     private int mostInRecord;
 
     private record Job(
-            List<Session> sessions, boolean wholeAccount, int instrumentId, CancelReason reason, long begunBy) {
+            List<Session> sessions,
+            boolean wholeAccount,
+            int instrumentId,
+            CancelReason reason,
+            long begunBy,
+            Pool onlyOf) {
+
+        Job(List<Session> sessions, boolean wholeAccount, int instrumentId, CancelReason reason, long begunBy) {
+            this(sessions, wholeAccount, instrumentId, reason, begunBy, null);
+        }
+
         Account account() {
             return sessions.get(0).account;
         }
@@ -41,7 +51,8 @@ final class Cancelling {
         }
 
         Stream<Order> ordersOf(Session session) {
-            return session.ordersOn(instrumentId).filter(order -> order.record() < begunBy);
+            return session.ordersOn(instrumentId)
+                    .filter(order -> order.record() < begunBy && (onlyOf == null || order.pool() == onlyOf));
         }
     }
 
@@ -173,7 +184,7 @@ final class Cancelling {
         outputs.replaced(order, true, false);
     }
 
-    /** Returns whether the job is finished. If it is not, it joins the queue, except in a liquidation. */
+    /** Returns whether the job is finished. If it is not, it joins the queue. */
     boolean cancelMany(Session session, int instrumentId, CancelReason reason) {
         return cancelMany(List.of(session), false, instrumentId, reason, MAX_PER_RECORD);
     }
@@ -190,12 +201,8 @@ final class Cancelling {
             List<Session> sessions, boolean wholeAccount, int instrumentId, CancelReason reason, int most) {
         Job job = new Job(sessions, wholeAccount, instrumentId, reason, venue.sequence);
         Account account = sessions.isEmpty() ? null : sessions.get(0).account;
-        if (reason == CancelReason.Liquidation) {
-            mostInRecord = cancelledInRecord + MAX_PER_RECORD;
-        }
-        boolean finished =
-                account == null || reason == CancelReason.Liquidation ? workOn(job) : workOn(job, account, most);
-        if (!finished && reason != CancelReason.Liquidation) {
+        boolean finished = account == null ? workOn(job) : workOn(job, account, most);
+        if (!finished) {
             venue.count(Case.CANCEL_JOB_QUEUED);
             queue.add(job);
         }
@@ -213,9 +220,19 @@ final class Cancelling {
         return !queue.isEmpty();
     }
 
-    /** Whether the account has orders, and all of them are on frozen books. */
-    boolean hasOnlyFrozenOrders(Account account) {
-        return isHeld(new Job(account.sessions, true, ALL_INSTRUMENTS, CancelReason.Liquidation, venue.sequence));
+    /** Returns whether none of its orders remains. No job is queued for the rest. */
+    boolean liquidate(Pool pool) {
+        mostInRecord = cancelledInRecord + MAX_PER_RECORD;
+        return workOn(liquidationOf(pool));
+    }
+
+    /** Whether the pool has orders, and all of them are on frozen books. */
+    boolean hasOnlyFrozenOrders(Pool pool) {
+        return isHeld(liquidationOf(pool));
+    }
+
+    private Job liquidationOf(Pool pool) {
+        return new Job(pool.account.sessions, true, ALL_INSTRUMENTS, CancelReason.Liquidation, venue.sequence, pool);
     }
 
     void onTick() {

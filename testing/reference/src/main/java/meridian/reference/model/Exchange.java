@@ -63,6 +63,7 @@ import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetFeeTierDecoder;
 import meridian.protocol.sbe.SetFeedsDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
+import meridian.protocol.sbe.SetLeverageDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
 import meridian.protocol.sbe.SetProtectionDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
@@ -190,6 +191,10 @@ public final class Exchange implements RecordHandler {
         requests.on(new MoveFundsDecoder(), TRADERS, subAccounts::moveFunds);
 
         requests.fromVersion(6);
+        requests.on(new SetLeverageDecoder(), TRADERS, (session, request) -> {
+            venue.leverages.set(session.account, request);
+            outputs.done(session);
+        });
         requests.thenDone(new ConfirmAccessDecoder(), OPERATORS, request -> holds.confirmAccess());
     }
 
@@ -237,6 +242,7 @@ public final class Exchange implements RecordHandler {
             venue.firstTriggered = null;
         }
         protections.afterRecord();
+        venue.leverages.afterRecord();
         venue.memory.afterRecord();
         if (session == null || session.account == null) {
             venue.forgetTrust();

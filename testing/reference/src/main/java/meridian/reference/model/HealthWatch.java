@@ -213,7 +213,7 @@ public final class HealthWatch implements OutputHandler {
     private void review(Watched watched) {
         Account account = watched.account;
         long spare = account.equity() - account.maintenance();
-        boolean liquidated = account.liquidations != watched.liquidations;
+        boolean liquidated = account.cross.liquidations != watched.liquidations;
         if (liquidated && watched.waitingSinceNanos != NOT_WAITING) {
             waitsNanos.addLong(venue.nowNanos - watched.waitingSinceNanos);
         }
@@ -223,7 +223,7 @@ public final class HealthWatch implements OutputHandler {
             watched.waitingSinceNanos = venue.nowNanos;
         }
         watched.healthy = spare >= 0;
-        watched.liquidations = account.liquidations;
+        watched.liquidations = account.cross.liquidations;
         // In one era, prices can cost it all of its notional, and funding and more margin half of that each.
         watched.cushion = spare - 3_000.0 * account.perpetuals.notionalThousands();
         watched.safeInEra = watched.cushion >= 0 ? era : 0;

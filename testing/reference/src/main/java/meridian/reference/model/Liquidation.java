@@ -34,6 +34,8 @@ final class Liquidation {
     private final Settlement settlement;
     private final Set<Account> queue = new LinkedHashSet<>();
     /** Of the liquidation in hand. */
+    private Pool pool;
+
     private long firstRoom;
 
     private long conceded;
@@ -64,15 +66,17 @@ final class Liquidation {
         Account account = venue.accounts.get(proposal.accountId());
         if (proposal.accountId() == -1) {
             callRoll(1_000);
-        } else if (account != null
-                && proposal.liquidationCount() == account.liquidations % COUNT_MODULUS
-                && !account.isHealthy()) {
+        } else if (account != null && isDue(account.poolOf(venue.instruments.get(proposal.instrumentId())), proposal)) {
             liquidate(
                     account,
                     proposal.instrumentId(),
                     new Named(names, index -> Lines.place(proposal, index), proposal.line()));
         }
         venue.lines.afterProposal(venue, proposal);
+    }
+
+    private static boolean isDue(Pool named, LiquidateDecoder proposal) {
+        return proposal.liquidationCount() == named.liquidations % COUNT_MODULUS && !named.isHealthy();
     }
 
     void onRiskAlive(long seenTime) {
@@ -118,7 +122,7 @@ final class Liquidation {
             return;
         }
         for (Account account : nextInRound(mostNames)) {
-            if (account.equity() < account.maintenance() / 4) {
+            if (account.pools().stream().anyMatch(each -> each.equity() < each.maintenance() / 4)) {
                 queue.add(account);
             }
         }
@@ -148,7 +152,7 @@ final class Liquidation {
             for (Position position : account.perpetuals.byInstrument.values()) {
                 if (!isOver()
                         && canClose(account, position.instrument)
-                        && account.equity() < account.maintenance() / 2) {
+                        && position.pool().equity() < position.pool().maintenance() / 2) {
                     venue.count(Case.LIQUIDATION_BY_ROLL_CALL);
                     liquidate(account, (short) position.instrument.id, new Named(List.of(-1), index -> 0, 0));
                     liquidations++;
@@ -158,24 +162,26 @@ final class Liquidation {
     }
 
     private void liquidate(Account account, short instrumentId, Named named) {
-        account.liquidations++;
         Instrument instrument = venue.instruments.get(instrumentId);
+        pool = account.poolOf(instrument);
+        pool.liquidations++;
+        venue.countIf(pool.isolated != null, Case.ISOLATED_POOL_LIQUIDATED);
         boolean cannotWait =
-                account.openOrders > Cancelling.MAX_PER_RECORD && canClose(account, instrument) && isBelowHalf(account);
-        boolean noneRemains = !cannotWait && cancelOrders(account);
+                account.openOrders > Cancelling.MAX_PER_RECORD && canClose(account, instrument) && isBelowHalf();
+        boolean noneRemains = !cannotWait && cancelOrders();
         cannotWait = cannotWait
                 || (!noneRemains
-                        && cancelling.hasOnlyFrozenOrders(account)
+                        && cancelling.hasOnlyFrozenOrders(pool)
                         && canClose(account, instrument)
-                        && isBelowHalf(account));
-        venue.countIf(cannotWait && cancelling.hasOnlyFrozenOrders(account), Case.LIQUIDATION_BESIDE_FROZEN_ORDERS);
+                        && isBelowHalf());
+        venue.countIf(cannotWait && cancelling.hasOnlyFrozenOrders(pool), Case.LIQUIDATION_BESIDE_FROZEN_ORDERS);
         venue.countIf(!noneRemains, Case.LIQUIDATION_LEAVES_ORDERS);
-        venue.countIf(account.isHealthy(), Case.LIQUIDATION_ONLY_CANCELS);
+        venue.countIf(pool.isHealthy(), Case.LIQUIDATION_ONLY_CANCELS);
 
         long closed = 0;
         long penalty = 0;
         othersCouldPay = false;
-        if (cannotWait || noneRemains && !account.isHealthy() && canClose(account, instrument)) {
+        if (cannotWait || noneRemains && !pool.isHealthy() && canClose(account, instrument)) {
             Order order = close(account, instrument, named);
             closed = order.filled;
             if (venue.version >= 5 && closed > 0 && order.open > 0) {
@@ -183,20 +189,20 @@ final class Liquidation {
             }
             venue.countIf(closed > 0 && instrument.suspect != 0, Case.LIQUIDATION_WHILE_SUSPECT);
             penalty = penalty(order);
-            venue.credit(account, Numbers.MARGIN_ASSET, -penalty);
+            venue.leverages.credit(pool, -penalty);
             venue.insuranceFund += penalty;
             outputs.positionChanged(order, ChangeCause.Liquidation);
             outputs.balanceChanged(account, Numbers.MARGIN_ASSET, ChangeCause.LiquidationPenalty, -penalty, 0);
-            venue.countIf(closed > 0 && order.open > 0 && account.isHealthy(), Case.LIQUIDATION_IN_PART);
+            venue.countIf(closed > 0 && order.open > 0 && pool.isHealthy(), Case.LIQUIDATION_IN_PART);
             venue.countIf(penalty > 0, Case.LIQUIDATION_PENALTY);
             if (cannotWait && closed > 0) {
                 cancelling.trimBeside(order, CancelReason.Liquidation);
             }
         }
-        if (cannotWait && (closed == 0 || account.liquidations % 8 == 0)) {
-            cancelOrders(account);
+        if (cannotWait && (closed == 0 || pool.liquidations % 8 == 0)) {
+            cancelOrders();
         }
-        long payment = settlement.coverShortfall(account);
+        long payment = settlement.coverShortfall(pool);
         venue.countIf(payment > 0, Case.SHORTFALL_IN_LIQUIDATION);
         if (venue.version >= 6 && othersCouldPay) {
             if (venue.insuranceFund < 0) {
@@ -205,19 +211,23 @@ final class Liquidation {
             venue.countIf(conceded > 0, Case.FUND_SPARED_BY_CONCESSIONS);
         }
         outputs.liquidated(account, instrumentId, closed, penalty, payment);
-        if (account.isHealthy()) {
-            venue.countIf(account.stalls > 0, Case.STALLS_FORGOTTEN);
-            account.stalls = 0;
+        if (pool.isHealthy()) {
+            venue.countIf(pool.stalls > 0, Case.STALLS_FORGOTTEN);
+            pool.stalls = 0;
         }
     }
 
     /** Returns whether none remains. */
-    private boolean cancelOrders(Account account) {
-        return cancelling.cancelMany(account, Cancelling.ALL_INSTRUMENTS, CancelReason.Liquidation);
+    private boolean cancelOrders() {
+        boolean noneRemains = cancelling.liquidate(pool);
+        venue.countIf(
+                noneRemains && pool.isolated == null && pool.account.openOrders > 0,
+                Case.CROSS_LIQUIDATION_SPARES_ORDERS);
+        return noneRemains;
     }
 
-    private static boolean isBelowHalf(Account account) {
-        return 2 * account.equity() < account.maintenanceOfPositions() + account.positions();
+    private boolean isBelowHalf() {
+        return 2 * pool.equity() < pool.maintenanceOfPositions() + pool.positions();
     }
 
     private boolean canClose(Account account, Instrument instrument) {
@@ -234,11 +244,10 @@ final class Liquidation {
     /** Steps 2 to 4. Returns the order, whose price is the limit. */
     private Order close(Account account, Instrument instrument, Named named) {
         Position position = account.position(instrument);
-        long room = room(account, position);
+        long room = room(position);
         firstRoom = room;
         conceded = 0;
-        othersCouldPay =
-                venue.insuranceFund >= 0 && account.positions() == 1 && hasLostWhatIsMissing(account, position);
+        othersCouldPay = venue.insuranceFund >= 0 && pool.positions() == 1 && hasLostWhatIsMissing(position);
         long limit = instrument.clampPrice(instrument.mark() - Long.signum(position.size) * room);
         Order order = Order.closing(venue.imposedOrderId(true), account, instrument, limit, Math.abs(position.size));
         long fundBefore = venue.insuranceFund;
@@ -246,23 +255,22 @@ final class Liquidation {
         boolean tightAtFirst = tight;
         matching.match(order, price -> tightAtFirst ? 0 : wanted(order, price));
         // A maker's own shortfall is no rounding, and neither is a loss that the book has already made final.
-        othersCouldPay &=
-                venue.insuranceFund == fundBefore && (order.open == 0 || hasLostWhatIsMissing(account, position));
+        othersCouldPay &= venue.insuranceFund == fundBefore && (order.open == 0 || hasLostWhatIsMissing(position));
 
         boolean stalled =
                 !tightAtFirst && order.open > 0 && order.crossed() != null && wanted(order, instrument.mark()) > 0;
         if (stalled) {
-            account.stalls = Math.min(MAX_STALLS, account.stalls + 1);
+            pool.stalls = Math.min(MAX_STALLS, pool.stalls + 1);
         }
-        if (order.open > 0 && isBelowHalf(account)) {
-            if (stalled && account.stalls < MAX_STALLS) {
+        if (order.open > 0 && isBelowHalf()) {
+            if (stalled && pool.stalls < MAX_STALLS) {
                 venue.count(Case.STALL_DELAYS_DELEVERAGING);
                 return order;
             }
             venue.countIf(stalled, Case.LAST_STALL_ALLOWS_DELEVERAGING);
             if (room < 0) {
                 long before = room;
-                room = room(account, position);
+                room = room(position);
                 venue.countIf(room != before, Case.ROOM_CHANGED_BY_BOOK);
             }
             List<Integer> names = named.names();
@@ -290,9 +298,9 @@ final class Liquidation {
         return order;
     }
 
-    private boolean hasLostWhatIsMissing(Account account, Position position) {
-        long missing = -(account.equity() + venue.insuranceFund);
-        return account.collateral.holds == 0 && loss(position) >= missing;
+    private boolean hasLostWhatIsMissing(Position position) {
+        long missing = -(pool.equity() + venue.insuranceFund);
+        return pool.holds() == 0 && loss(position) >= missing;
     }
 
     /** Returns its turns, and the orders that they have cancelled. */
@@ -334,56 +342,52 @@ final class Liquidation {
         venue.count(Case.LARGEST_HOLDERS_OUT_OF_TURNS);
     }
 
-    private long room(Account account, Position position) {
+    private long room(Position position) {
         Instrument instrument = position.instrument;
-        long equity = account.equity();
+        long equity = pool.equity();
         if (equity < 0) {
-            equity = Math.min(0, equity + account.collateral.holds);
+            equity = Math.min(0, equity + pool.holds());
         }
         long withFund = equity + Math.max(0, venue.insuranceFund);
         tight = venue.version >= 6 && Numbers.between(withFund, 0, instrument.slack() - 1);
         if (venue.version >= 6) {
-            return roomFromVersionSix(account, position, equity, withFund);
+            return roomFromVersionSix(position, equity, withFund);
         }
         if (equity >= 0) {
             long spare = Math.max(0, equity - instrument.slack());
-            return slippage(
-                    account, instrument, spare, Math.min(instrument.bandBps, 2 * instrument.maintenanceMarginBps / 5));
+            return slippage(instrument, spare, Math.min(instrument.bandBps, 2 * instrument.maintenanceMarginBps / 5));
         }
         venue.countIf(venue.insuranceFund < 0, Case.BANKRUPT_WITH_NEGATIVE_FUND);
         if (withFund >= 0) {
             venue.count(Case.BANKRUPT_WITH_AMPLE_FUND);
             return slippage(
-                    account,
                     instrument,
                     Math.min(-equity, withFund),
                     Math.min(instrument.bandBps, instrument.maintenanceMarginBps / 5));
         }
         venue.countIf(venue.insuranceFund > 0, Case.BANKRUPT_WITH_SMALL_FUND);
-        long losses = account.perpetuals.sum(Liquidation::loss);
+        long losses = pool.sum(Liquidation::loss);
         long share = losses == 0 ? 0 : towardZero(Math.min(losses, -withFund), loss(position), losses);
         return -instrument.multiplier.priceOf(share, Math.abs(position.size), RoundingMode.FLOOR, instrument.maxPrice);
     }
 
-    private long roomFromVersionSix(Account account, Position position, long equity, long withFund) {
+    private long roomFromVersionSix(Position position, long equity, long withFund) {
         Instrument book = position.instrument;
         long size = Math.abs(position.size);
         long spare = withFund - book.slack();
         if (spare >= 0 && equity >= 0) {
             long mostBps = Math.min(book.bandBps, Math.max(100, 2 * book.maintenanceMarginBps / 5));
-            long room =
-                    slippage(account, book, Math.max(0, equity - book.slack()), book.maintenanceRate(size), mostBps);
+            long room = slippage(book, Math.max(0, equity - book.slack()), book.maintenanceRate(size), mostBps);
             venue.countIf(room > twoFifths(book), Case.LIQUIDATION_BEYOND_TWO_FIFTHS);
             return room;
         }
         if (spare >= 0) {
-            return slippage(
-                    account, book, Math.min(-equity, spare), Math.min(book.bandBps, book.maintenanceMarginBps / 5));
+            return slippage(book, Math.min(-equity, spare), Math.min(book.bandBps, book.maintenanceMarginBps / 5));
         }
         if (tight || loss(position) == 0) {
             return 0;
         }
-        long losses = account.perpetuals.sum(Liquidation::loss);
+        long losses = pool.sum(Liquidation::loss);
         long share = Numbers.ceil(Math.min(losses, -withFund), loss(position), losses) + book.slack();
         return -book.multiplier.priceOf(share, size, RoundingMode.CEILING, book.maxPrice);
     }
@@ -392,15 +396,15 @@ final class Liquidation {
         return bps(book.mark(), 2 * book.maintenanceMarginBps / 5);
     }
 
-    private static long slippage(Account account, Instrument instrument, long atoms, long atMostBps) {
-        return slippage(account, instrument, atoms, instrument.maintenanceMarginBps, atMostBps);
+    private long slippage(Instrument instrument, long atoms, long atMostBps) {
+        return slippage(instrument, atoms, instrument.maintenanceMarginBps, atMostBps);
     }
 
     /** How far from the mark the position's share of these atoms reaches. */
-    private static long slippage(Account account, Instrument instrument, long atoms, long rateBps, long atMostBps) {
+    private long slippage(Instrument instrument, long atoms, long rateBps, long atMostBps) {
         long rate = big(atoms)
                 .multiply(big(rateBps))
-                .divide(big(account.maintenanceOfPositions()))
+                .divide(big(pool.maintenanceOfPositions()))
                 .min(big(atMostBps))
                 .longValueExact();
         return bps(instrument.mark(), rate);
@@ -412,17 +416,16 @@ final class Liquidation {
 
     /** The order must still be open. */
     private long wanted(Order order, long price) {
-        Account account = order.account;
         Instrument instrument = order.instrument;
         long size = Math.abs(order.position.size);
         long mark = instrument.mark();
-        long missing = (3 * account.maintenanceOfPositions() + account.initialOfPositions()) / 4
+        long missing = (3 * pool.maintenanceOfPositions() + pool.initialOfPositions()) / 4
                 + bps(order.filledValue, instrument.liquidationFeeBps)
-                - account.equity();
+                - pool.equity();
         if (missing <= 0) {
             return 0;
         }
-        if (account.equity() < 0 || tight) {
+        if (pool.equity() < 0 || tight) {
             return size;
         }
         long given = Numbers.ceil(BPS * (order.buys() ? price - mark : mark - price), mark);
@@ -443,7 +446,8 @@ final class Liquidation {
         Position position = counterparty.position(instrument);
         Multiplier multiplier = instrument.multiplier;
         long profit = Math.max(0, position.unrealised());
-        long spare = Math.max(0, counterparty.equity() - counterparty.maintenance());
+        long spare = Math.max(0, position.pool().equity() - position.pool().maintenance());
+        venue.countIf(position.isIsolated(), Case.ISOLATED_POOL_DELEVERAGED);
         long asked = Math.max(0, -room);
         long move = Math.min(
                 multiplier.priceOf(profit, Math.abs(position.size), RoundingMode.DOWN, asked),
@@ -477,7 +481,7 @@ final class Liquidation {
         long gained = order.buys()
                 ? instrument.down(limit, order.filled) - notional
                 : notional - instrument.up(limit, order.filled);
-        long equity = order.account.equity();
+        long equity = pool.equity();
         long penalty = Math.max(0, least(bps(notional, instrument.liquidationFeeBps), equity, gained));
         long leftOver = venue.version >= 6 ? Math.min(conceded, equity) : 0;
         venue.countIf(leftOver > penalty, Case.CONCESSION_LEFT_OVER);

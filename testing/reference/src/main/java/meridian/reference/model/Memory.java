@@ -25,6 +25,7 @@ final class Memory {
         long highestProtectedId;
         long highestTimedId;
         long requestEnds;
+        long choices;
         long transfers;
         long transferTexts;
         long accounts;
@@ -44,6 +45,7 @@ final class Memory {
                     + 80 * mostExpiring
                     + 64 * (highestProtectedId + highestTimedId)
                     + 32 * requestEnds
+                    + 160 * choices
                     + 96 * transfers
                     + 96 * transferTexts
                     + 256 * accounts
@@ -62,6 +64,7 @@ final class Memory {
             copy.highestProtectedId = highestProtectedId;
             copy.highestTimedId = highestTimedId;
             copy.requestEnds = requestEnds;
+            copy.choices = choices;
             copy.transfers = transfers;
             copy.transferTexts = transferTexts;
             copy.accounts = accounts;
@@ -112,7 +115,7 @@ final class Memory {
         take(change);
     }
 
-    /** For a tag, an expiry, a protection or a timer. */
+    /** For a tag, a choice of margin, an expiry, a protection or a timer. */
     void checkExtra(Consumer<Counts> change) {
         long footprint = after(change).footprint();
         venue.check(

@@ -66,7 +66,7 @@ final class OpenOrders {
             venue.expiring.add(order);
         }
         venue.quotes += order.isQuote() ? 1 : 0;
-        order.reserve();
+        order.reserveAfterCheck();
         venue.memory.recount(order.position);
     }
 
@@ -81,7 +81,7 @@ final class OpenOrders {
         venue.memory.apply(venue.memory.accepting(order));
         order.releasedAt = venue.sequence;
         order.stage = Order.Stage.ACTIVE;
-        order.reserve();
+        order.reserveAfterCheck();
         venue.memory.recount(order.position);
     }
 

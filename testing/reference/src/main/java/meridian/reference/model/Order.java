@@ -203,7 +203,11 @@ final class Order {
         open = newOpen;
         reservedMark = reserving.reservedMark;
         heldFeeBps = reserving.heldFeeBps;
-        reserve();
+        if (reserving == this) {
+            reserve();
+        } else {
+            reserveAfterCheck();
+        }
     }
 
     void lowerTo(long newOpen) {
@@ -212,6 +216,19 @@ final class Order {
 
     void reserve() {
         count(1);
+    }
+
+    /** For an order that has just passed risk, or that waits. */
+    void reserveAfterCheck() {
+        boolean closing = position.isClosedBy(side, open);
+        reserve();
+        if (stage == Stage.ACTIVE && position.isIsolated()) {
+            account.leverages.onReserved(position, closing);
+        }
+    }
+
+    Pool pool() {
+        return account.poolOf(instrument);
     }
 
     void release() {
@@ -227,7 +244,12 @@ final class Order {
         if (session == null || open == 0 || stage != Stage.ACTIVE) {
             return;
         }
-        account.change(heldAssetId(), 0, sign * hold());
+        if (position.isIsolated()) {
+            pool().holds += sign * hold();
+            account.leverages.onLowered(pool(), -sign * open);
+        } else {
+            account.change(heldAssetId(), 0, sign * hold());
+        }
         if (!instrument.perpetual) {
             return;
         }

@@ -24,7 +24,14 @@ final class Position {
     long countedInitialMargin;
     long countedMaintenanceMargin;
     long countedNotionalThousands;
+    /** Whether its account has a choice for this book, which then has the next two. */
+    boolean chosen;
+
+    boolean isolates;
+    int leverage;
+
     private Positions owner;
+    private Pool ownPool;
 
     private long paid;
 
@@ -52,6 +59,27 @@ final class Position {
         return Math.max(reach(Side.Buy), reach(Side.Sell));
     }
 
+    boolean isIsolated() {
+        return owner != null && (chosen ? isolates : owner.account.usuallyIsolates);
+    }
+
+    /** Only for a perpetual. */
+    Pool pool() {
+        if (isIsolated() && ownPool == null) {
+            ownPool = new Pool(owner.account, this);
+        }
+        return isIsolated() ? ownPool : owner.account.cross;
+    }
+
+    void setLeverage(int hundredths) {
+        leverage = hundredths;
+        owner.onChange(this);
+    }
+
+    long initialRate(long exposure) {
+        return Math.max(instrument.initialRate(exposure), leverage == 0 ? 0 : Numbers.ceil(Numbers.MILLION, leverage));
+    }
+
     /** At least what its exposure is worth. Only {@link HealthWatch} needs it. */
     long notionalThousands() {
         long exposure = exposure();
@@ -63,6 +91,10 @@ final class Position {
     }
 
     long initialMargin(long exposure) {
+        return exposure == 0 ? 0 : instrument.margin(exposure, initialRate(exposure)) + instrument.slack();
+    }
+
+    long listedInitialMargin(long exposure) {
         return exposure == 0 ? 0 : instrument.margin(exposure, instrument.initialRate(exposure)) + instrument.slack();
     }
 

@@ -4,11 +4,12 @@ import java.util.Arrays;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
-/** An account's positions in perpetuals. The sums that every order needs are kept, exactly: a position is worked out again when it or its mark has changed. */
+/** An account's positions in perpetuals. The cross pool's sums, which every order needs, are kept, exactly: a position is worked out again when it or its mark has changed. */
 final class Positions {
     /** Positions that are made together lie together in memory, which more than halves the cost of a sum. */
     private static final int MADE_AT_ONCE = 16;
 
+    final Account account;
     final ById<Position> byInstrument = new ById<>();
 
     private Position[] all = {};
@@ -23,7 +24,8 @@ final class Positions {
     /** Not worked out again yet, since it may well change once more. Null if there is none. */
     private Position changed;
 
-    Positions(PriceLog prices) {
+    Positions(Account account, PriceLog prices) {
+        this.account = account;
         this.prices = prices;
     }
 
@@ -88,9 +90,10 @@ final class Positions {
         initialMargin -= position.countedInitialMargin;
         maintenanceMargin -= position.countedMaintenanceMargin;
         notionalThousands -= position.countedNotionalThousands;
-        position.countedUnrealised = position.unrealised();
-        position.countedInitialMargin = position.initialMargin();
-        position.countedMaintenanceMargin = position.maintenanceMargin();
+        boolean isCross = !position.isIsolated();
+        position.countedUnrealised = isCross ? position.unrealised() : 0;
+        position.countedInitialMargin = isCross ? position.initialMargin() : 0;
+        position.countedMaintenanceMargin = isCross ? position.maintenanceMargin() : 0;
         position.countedNotionalThousands = position.notionalThousands();
         unrealised = Math.addExact(unrealised, position.countedUnrealised);
         initialMargin += position.countedInitialMargin;

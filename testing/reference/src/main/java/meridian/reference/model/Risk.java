@@ -51,8 +51,9 @@ final class Risk {
     private long budget(Order order) {
         Instrument book = order.instrument;
         Account account = order.account;
+        Pool pool = order.pool();
         if (!order.position.isClosedBy(order.side, order.open)) {
-            return account.equity() - book.slack() - account.initial() - moreMargin(order);
+            return pool.forOpening() - book.slack() - moreMargin(order);
         }
         long freed = book.margin(order.open, book.maintenanceMarginBps);
         if (account.isUnpriced(venue)) {
@@ -60,9 +61,9 @@ final class Risk {
         }
         long exposure = order.position.exposure();
         long staysHealthy =
-                account.equity() - account.maintenance() + book.margin(order.open, book.maintenanceRate(exposure));
+                pool.equity() - pool.maintenance() + book.margin(order.open, book.maintenanceRate(exposure));
         long keepsInitial =
-                Math.max(0, account.equity() - account.initial()) + book.margin(order.open, book.initialRate(exposure));
+                Math.max(0, pool.equity() - pool.initial()) + book.margin(order.open, book.initialRate(exposure));
         return Math.max(freed, Math.min(staysHealthy, keepsInitial) - book.slack());
     }
 
@@ -94,9 +95,12 @@ final class Risk {
                     order.open + instrument.openInterest, instrument.maxOpenInterest, RejectReason.OpenInterestLimit);
         }
 
+        if (order.position.isIsolated()) {
+            venue.leverages.checkMemory(order.account, order.position);
+        }
         requireAtMost(
                 order.hold() + instrument.slack() + moreMargin(order),
-                order.account.equity() - order.account.initial(),
+                order.pool().forOpening(),
                 RejectReason.InsufficientMargin);
         venue.countIf(instrument.tier(reach) > 0, Case.ORDER_IN_HIGHER_TIER);
         venue.countIf(instrument.tier(reach) == Instrument.HIGHEST_TIER, Case.ORDER_IN_HIGHEST_TIER);
@@ -105,18 +109,19 @@ final class Risk {
     private void checkClosing(Order order) {
         Instrument instrument = order.instrument;
         Account account = order.account;
+        Pool pool = order.pool();
         long hold = order.hold();
-        long equity = account.equity();
+        long equity = pool.equity();
         boolean unpriced = account.isUnpriced(venue);
-        if (unpriced || equity - hold - instrument.slack() < account.initial()) {
+        if (unpriced || equity - hold - instrument.slack() < pool.initial()) {
             boolean nearMark = hold <= instrument.margin(order.open, instrument.maintenanceMarginBps);
-            boolean healthy = equity - (order.mayRest() ? hold : 0) >= account.maintenance();
+            boolean healthy = equity - (order.mayRest() ? hold : 0) >= pool.maintenance();
             boolean withinBudget = venue.version >= 6 && !order.mayRest() && hold <= budget(order);
             venue.countIf(healthy && withinBudget && !nearMark, Case.CLOSE_SPENDS_MORE_THAN_MAINTENANCE);
             require(
                     (nearMark || withinBudget) && healthy,
                     RejectReason.InsufficientMargin,
-                    equity - account.initial(),
+                    equity - pool.initial(),
                     hold + instrument.slack());
             venue.count(unpriced ? Case.UNPRICED_CLOSING : Case.CLOSING_BELOW_INITIAL_MARGIN);
         }

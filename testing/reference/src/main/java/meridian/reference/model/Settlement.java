@@ -45,7 +45,11 @@ final class Settlement {
             venue.credit(order.account, instrument.base.id, sign * instrument.baseAtoms(quantity));
         }
         long fee = Numbers.bps(notional, feeBps);
-        venue.credit(order.account, quoteId, proceeds - funding - fee);
+        if (order.position.isIsolated()) {
+            venue.leverages.credit(order.pool(), proceeds - funding - fee);
+        } else {
+            venue.credit(order.account, quoteId, proceeds - funding - fee);
+        }
         instrument.quote.fees += fee;
 
         order.lowerTo(order.open - quantity);
@@ -74,7 +78,7 @@ final class Settlement {
         Instrument instrument = order.instrument;
         boolean movesCollateral =
                 instrument.quote.id == Numbers.MARGIN_ASSET || instrument.base.id == Numbers.MARGIN_ASSET;
-        long payment = movesCollateral ? coverShortfall(order.account) : 0;
+        long payment = movesCollateral ? coverShortfall(order.pool()) : 0;
         if (payment > 0) {
             venue.count(shortfallAfter(order));
             outputs.liquidated(order.account, instrument.id, 0, 0, payment);
@@ -82,9 +86,11 @@ final class Settlement {
     }
 
     /** Returns what the fund paid. */
-    long coverShortfall(Account account) {
-        long payment = account.shortfall();
-        venue.credit(account, Numbers.MARGIN_ASSET, payment);
+    long coverShortfall(Pool pool) {
+        Account account = pool.account;
+        long payment = pool.shortfall();
+        venue.countIf(payment > 0 && pool.isolated != null, Case.ISOLATED_SHORTFALL);
+        venue.leverages.credit(pool, payment);
         venue.insuranceFund -= payment;
         outputs.balanceChanged(account, Numbers.MARGIN_ASSET, ChangeCause.InsurancePayment, payment, 0);
         return payment;

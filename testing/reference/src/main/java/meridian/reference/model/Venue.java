@@ -34,6 +34,7 @@ final class Venue {
     final PriceLog priceLog = new PriceLog();
     final Memory memory = new Memory(this);
     final Disks disks = new Disks();
+    final Leverages leverages = new Leverages(this);
     final long[] caseCounts = new long[Case.values().length];
     /** 0 before Genesis. */
     int rules;
@@ -50,7 +51,7 @@ final class Venue {
     boolean accessUnconfirmed;
     boolean clocksInDoubt;
     long insuranceFund;
-    /** The sum of the balances in the margin asset that are below 0. */
+    /** The sum of the balances in the margin asset, and of the isolated margins, that are below 0. */
     long negativeBalances;
     /** Less what was paid to balances. */
     long fundingTaken;
@@ -181,7 +182,9 @@ final class Venue {
         Asset marginAsset = assets.get(Numbers.MARGIN_ASSET);
         long cover = insuranceFund + (marginAsset == null ? 0 : marginAsset.fees);
         for (Account account : everyAccount) {
-            cover = Math.addExact(cover, Math.min(0, account.equity()));
+            for (Pool pool : account.pools()) {
+                cover = Math.addExact(cover, Math.min(0, pool.equity()));
+            }
         }
         return cover;
     }

@@ -45,8 +45,8 @@ class HealthWatchTest {
         exchange.onRecord(sequence, nanos, kind, writerId, payload, offset, length);
         watch.afterRecord(payload, offset, length);
         for (Account account : exchange.venue.everyAccount) {
-            Long before = liquidations.put(account, account.liquidations);
-            boolean liquidated = before != null && before != account.liquidations;
+            Long before = liquidations.put(account, account.cross.liquidations);
+            boolean liquidated = before != null && before != account.cross.liquidations;
             if (liquidated && waitingSince.containsKey(account)) {
                 waits.add(nanos - waitingSince.remove(account));
             }

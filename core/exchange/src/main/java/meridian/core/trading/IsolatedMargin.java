@@ -1,0 +1,106 @@
+package meridian.core.trading;
+
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import meridian.core.state.Arithmetic;
+import meridian.core.state.Instrument;
+import meridian.core.state.MarginChoices;
+import meridian.core.state.Position;
+import meridian.core.state.State;
+import meridian.core.state.Ticket;
+import meridian.core.store.Numbers;
+
+/** The figures of isolated pools, and the money that they take and give back. A pool has one position, so it needs no estimate. */
+public final class IsolatedMargin {
+    private final IntConsumer giveBack = this::giveBack;
+    private final State state;
+    private final MarginChoices choices;
+    private final Position visited;
+    private final Totals totals = new Totals();
+
+    IsolatedMargin(State state) {
+        this.state = state;
+        this.choices = state.choices;
+        this.visited = new Position(state.positions);
+    }
+
+    /** For a pool that has had an order. Like all its totals, they are valid until the next call to this class. */
+    public Totals exact(int pool) {
+        return exact(pool, bookOf(pool), positionOf(pool));
+    }
+
+    Totals exact(Ticket ticket) {
+        return exact(ticket.pool(), ticket.instrument(), ticket.position);
+    }
+
+    /** As {@link Margin#ofPositionsAlone}. */
+    Totals ofPositionAlone(int pool) {
+        totals.clear();
+        totals.setCash(choices.cash(pool));
+        totals.countAlone(bookOf(pool), positionOf(pool), 1);
+        return totals;
+    }
+
+    /** Visits those of the account's isolated pools that have an exposure. The visitor must not work out a margin. */
+    public void forEach(int account, Consumer<Totals> visitor) {
+        if (choices.hasAny(account)) {
+            Numbers rows = state.positions.rowsOf(account);
+            state.visits += rows.size;
+            for (int index = 0; index < rows.size; index++) {
+                visited.moveTo(rows.values[index]);
+                int pool = choices.poolOf(account, visited.id());
+                if (pool != MarginChoices.CROSS) {
+                    visitor.accept(exact(pool, state.instruments.listed(visited.id()), visited));
+                }
+            }
+        }
+    }
+
+    /** What the pool has beyond its initial margin, and beyond the margin at which its position was entered. */
+    long spare(int pool, Instrument perpetual, Position position, int chosenBps) {
+        long size = Math.abs(position.size());
+        long rateBps = MarginRates.initialBps(perpetual, size, chosenBps);
+        long entry = Arithmetic.bpsUp(Math.abs(position.cost()), rateBps) - MarginRates.at(rateBps, perpetual, size);
+        return choices.cash(pool)
+                - MarginRates.initial(perpetual, position.exposure(), chosenBps)
+                - Math.max(-position.unrealised(perpetual), entry);
+    }
+
+    long spare(Ticket ticket) {
+        return spare(ticket.pool(), ticket.instrument(), ticket.position, ticket.chosenBps());
+    }
+
+    /** For an order that has passed risk as one that is not closing, and now counts in its pool. */
+    void topUp(Ticket ticket) {
+        choices.moveTo(ticket.pool(), Math.max(0, ticket.instrument().slack() - spare(ticket)));
+    }
+
+    public void afterRecord() {
+        choices.stirred.takeEach(giveBack);
+    }
+
+    private void giveBack(int pool) {
+        Instrument perpetual = bookOf(pool);
+        if (positionOf(pool).exposure() == 0) {
+            choices.moveTo(pool, -choices.margin(pool));
+        } else if (perpetual.trustsIndex(state.venue.nowNanos())) {
+            choices.moveTo(pool, -Math.max(0, spare(pool, perpetual, visited, choices.chosenBps(pool))));
+        }
+        choices.announce(pool);
+    }
+
+    private Totals exact(int pool, Instrument perpetual, Position position) {
+        totals.clear();
+        totals.setCash(choices.cash(pool));
+        totals.count(perpetual, position, choices.chosenBps(pool));
+        return totals;
+    }
+
+    private Instrument bookOf(int pool) {
+        return state.instruments.listed(choices.book(pool));
+    }
+
+    private Position positionOf(int pool) {
+        return visited.find(choices.account(pool), choices.book(pool));
+    }
+}

@@ -1,0 +1,91 @@
+package meridian.reference.model;
+
+import java.util.function.ToLongFunction;
+
+/** Some of an account's money in the margin asset, and the positions and orders that it stands behind (docs/rules/leverage.md). */
+final class Pool {
+    final Account account;
+    /** Null for the cross pool. */
+    final Position isolated;
+
+    long liquidations;
+    int stalls;
+
+    // The rest is only for an isolated pool.
+    long margin;
+    long holds;
+    boolean stirred;
+    /** By how much its open quantity has fallen in this record. */
+    long lowered;
+
+    Pool(Account account, Position isolated) {
+        this.account = account;
+        this.isolated = isolated;
+    }
+
+    long balance() {
+        return isolated == null ? account.collateral.balance - account.collateral.isolated : margin;
+    }
+
+    long holds() {
+        return isolated == null ? account.collateral.holds : holds;
+    }
+
+    long equity() {
+        return isolated == null ? account.equity() : margin - holds + isolated.unrealised();
+    }
+
+    long initial() {
+        return isolated == null ? account.initial() : isolated.initialMargin();
+    }
+
+    long maintenance() {
+        return isolated == null ? account.maintenance() : isolated.maintenanceMargin();
+    }
+
+    long free() {
+        return Math.min(balance() - holds(), equity() - initial());
+    }
+
+    boolean isHealthy() {
+        return equity() >= maintenance();
+    }
+
+    long spare() {
+        Instrument book = isolated.instrument;
+        long size = Math.abs(isolated.size);
+        long rate = isolated.initialRate(size);
+        long entry = Numbers.ceil(Math.abs(isolated.cost), rate, Numbers.BPS) - book.margin(size, rate);
+        return margin - holds - initial() - Math.max(-isolated.unrealised(), entry);
+    }
+
+    /** What stands for {@code equity - initial} for an order that is not closing. */
+    long forOpening() {
+        return isolated == null ? equity() - initial() : spare() + account.available();
+    }
+
+    /** At the listed rates. */
+    long initialOfPositions() {
+        return sum(position -> position.listedInitialMargin(Math.abs(position.size)));
+    }
+
+    long maintenanceOfPositions() {
+        return sum(position -> position.maintenanceMargin(Math.abs(position.size)));
+    }
+
+    /** How many it has that are not flat. */
+    long positions() {
+        return sum(position -> position.size == 0 ? 0 : 1);
+    }
+
+    /** 0 if it has none. */
+    long shortfall() {
+        return balance() < 0 && positions() == 0 ? -balance() : 0;
+    }
+
+    long sum(ToLongFunction<Position> figure) {
+        return isolated != null
+                ? figure.applyAsLong(isolated)
+                : account.perpetuals.sum(position -> position.isIsolated() ? 0 : figure.applyAsLong(position));
+    }
+}
