@@ -140,6 +140,7 @@ final class RaftState {
     }
 
     /** It follows from the log alone, so no late or repeated message can set it back. */
+    @SuppressWarnings("ReferenceEquality") // The store keeps one object, and comparing lists would allocate.
     Quorum quorum() {
         if (quorum.members() != log.members()) {
             quorum = new Quorum(log.members());

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 final class Replication {
     private final RaftState state;
     private final IntToLongFunction onDisk = this::onDisk;
-    private final IntToLongFunction onDiskOrAssumed = id -> id == this.assumed ? Long.MAX_VALUE : onDisk(id);
+    private final IntToLongFunction onDiskOrAssumed = this::onDiskOrAssumed;
     private final IntToLongFunction heardNanos = this::heardNanos;
 
     private Replicator[] replicators = {};
@@ -108,6 +108,10 @@ final class Replication {
 
     private long onDisk(int member) {
         return member == state.self ? state.syncedIndex() : find(member).matchedIndex();
+    }
+
+    private long onDiskOrAssumed(int member) {
+        return member == assumed ? Long.MAX_VALUE : onDisk(member);
     }
 
     private long heardNanos(int member) {
