@@ -20,7 +20,8 @@ The time is that of an accepted order, and not of any outcome, since a cancel ca
 
 ## A long deadline
 
-Rejecting every doubted order would bring back the first half of RC6, in which a new order was refused. Instead the core notes the longest lifetime of each session, and takes a doubted order to have been made that long before its deadline.
-The latest or the shortest lifetime would be too low whenever an order had been sequenced late, and would let old orders through. The longest can only refuse a new one, for a second.
+Rejecting every doubted order would bring back the first half of RC6, in which a new order was refused. So we had the core note the longest lifetime of each session, and take a doubted order to have been made that long before its deadline.
+The latest or the shortest lifetime would be too low whenever an order had been sequenced late, and would let old orders through. That worked for a program with one steady lifetime, and commit 49232d7a2 has the code and its test.
 
-It is kept in 44 bits of milliseconds, because the login's row had no whole word left. An order with the usual lifetime pays one comparison. Neither change was timed.
+**We took it out again.** A client that marks its resends, has none to mark and mixes lifetimes had new orders refused for a second after a restart, which promise 86 forbids. Any rule that refuses more of these bytes refuses some such client.
+And the bug stayed for every lifetime that a session had not used before. Neither change was timed.

@@ -1,6 +1,6 @@
 # RC6: An order got `DeadlinePassed` before its deadline
 
-Status: partly fixed. An order with a longer deadline than its session has used before, and that is resent unmarked, can execute in the next timeline, though only before that deadline. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows why no whole fix can exist.
+Status: partly fixed. An order with a long deadline that is resent unmarked can execute in the next timeline, though only before that deadline. [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows why no whole fix can exist.
 
 Found by: the check of recorded requests, at 24bad843.
 
@@ -21,16 +21,16 @@ If the outage was not measured, the same bytes could be an order of any age. It 
 
 A true reason alone would have gone on refusing clients that follow the manual. Dropping the guard altogether would have executed orders after an outage that venue time had missed.
 
-Once version 6 is final, the core remembers the longest lifetime that each session has given an order, and judges a doubted one by that instead of 1.5 s. So a program with a steady lifetime has its old orders refused and its new ones taken ([journal 1000](../1000-the-age-of-a-resent-order.md)).
+The rest cannot be mended. Such a resend has the same bytes, after the same login, as the new order of a client that had nothing to mark. The venue must refuse both or neither, and it favours the client that follows the manual.
 
-The rest cannot be mended. An order with a lifetime that the venue has never seen does not show when it was made. Such a resend has the same bytes, after the same login, as the new order of a client that had nothing to mark. The venue must refuse both or neither, and it favours the client that follows the manual.
+Judging a resend by the longest lifetime that its session has used was built, and [taken out](../1000-the-age-of-a-resent-order.md#a-long-deadline) because it refused such clients.
 
 Appending the timeline to each order was weighed again for version 6, and not built. A client that fills in a new field would also mark its resends, so the field protects nobody who is not safe already, unless it is demanded of all. It would also take an `ExtendedOrder` past 128 bytes, and so from two units of its session's rate to three.
 
 ## Test
 
-`TimelineTest.soIsOneWithAnUnusualDeadline` and `whichIsToldTheTrueReasonIfTheOutageWasNotMeasured` in `frontend/orders`, and the core's `AfterAnOutageTest.anOrderOfAnEarlierLoginIsNotToldThatItsDeadlineHasPassed`. `ResentOrdersTest.aLongDeadlineIsJudgedByTheLifetimeThatItsSessionUses` has the steady lifetime. `TimelineTest.notEvenALongDeadlineOutlivesItsTimeline` is expected to fail.
+`TimelineTest.soIsOneWithAnUnusualDeadline` and `whichIsToldTheTrueReasonIfTheOutageWasNotMeasured` in `frontend/orders`, and the core's `AfterAnOutageTest.anOrderOfAnEarlierLoginIsNotToldThatItsDeadlineHasPassed`. `TimelineTest.notEvenALongDeadlineOutlivesItsTimeline` is expected to fail.
 
 ## Cost
 
-A program that retries after `DeadlinePassed` should do so after `VenueRestarted` too. One that mixes long lifetimes, or sets one fixed deadline for all its orders, can have new ones refused for a second after a restart.
+A program that retries after `DeadlinePassed` should do so after `VenueRestarted` too.

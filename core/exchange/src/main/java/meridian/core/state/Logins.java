@@ -11,7 +11,6 @@ import meridian.protocol.StreamHistory;
 
 /** The seldom used half of each session. */
 public final class Logins extends DenseTable {
-    private static final long NANOS_PER_MILLI = 1_000_000;
     private static final int WIDTH = 16;
     private static final Layout LAYOUT = new Layout("login", WIDTH);
     private static final Column OPENED = LAYOUT.unsigned("opened", Layout.FLAG_BITS);
@@ -29,8 +28,6 @@ public final class Logins extends DenseTable {
     private static final Column FIRST_SENT = LAYOUT.number("firstSentInTimeline");
     private static final Column FIRST_IN_DOUBT = LAYOUT.number("firstInDoubt");
     private static final Column KEY_NONCE = LAYOUT.number("keyNonce");
-    private static final Column LONGEST_LIFETIME =
-            LAYOUT.unsigned("longestLifetimeMillis", 44); // Enough for any deadline.
 
     /** No part of the state: it tells those who read this copy when to look at a credential again. */
     private long credentialsSet;
@@ -134,17 +131,6 @@ public final class Logins extends DenseTable {
     /** Whether requests can have been lost with its last connection. */
     public boolean wasCut(int session) {
         return epoch(session) > 0 && !is(session, HUNG_UP);
-    }
-
-    /** The furthest ahead that it has set a deadline, or 0 if it keeps to the usual lifetime. */
-    public long longestLifetimeNanos(int session) {
-        return get(check(session), LONGEST_LIFETIME) * NANOS_PER_MILLI;
-    }
-
-    public void noteLifetime(int session, long nanos) {
-        if (nanos > longestLifetimeNanos(session)) {
-            set(session, LONGEST_LIFETIME, nanos / NANOS_PER_MILLI);
-        }
     }
 
     public boolean isLoggedIn(int session) {

@@ -5,7 +5,6 @@ import meridian.core.state.BookSide;
 import meridian.core.state.Footprint;
 import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
-import meridian.core.state.Logins;
 import meridian.core.state.OpenOrders;
 import meridian.core.state.Order;
 import meridian.core.state.State;
@@ -34,8 +33,6 @@ public final class OrderEntry {
     static final int ORDERS_OF_A_LARGE_ACCOUNT = 100;
 
     private static final long USUAL_LIFETIME_NANOS = 1_500_000_000;
-    /** No error in a client's estimate of venue time makes the usual lifetime as long. */
-    private static final long LONG_LIFETIME_NANOS = 2_000_000_000;
 
     final StopEntry stops;
     final DisplacedOrders displaced;
@@ -43,7 +40,6 @@ public final class OrderEntry {
     private final Venue venue;
     private final Version version;
     private final Timelines timelines;
-    private final Logins logins;
     private final Instruments instruments;
     private final OpenOrders openOrders;
     private final Footprint footprint;
@@ -60,7 +56,6 @@ public final class OrderEntry {
         this.venue = state.venue;
         this.version = state.version;
         this.timelines = state.timelines;
-        this.logins = state.logins;
         this.instruments = state.instruments;
         this.openOrders = state.openOrders;
         this.footprint = state.footprint;
@@ -260,29 +255,16 @@ public final class OrderEntry {
     }
 
     boolean isLate(Ticket ticket, long deadlineNanos) {
-        if (deadlineNanos == 0) {
-            return false;
-        }
-        if ((venue.nowNanos() > deadlineNanos && !holdsThoughDoubted(ticket, -deadlineNanos))
-                || ticket.session.isOutdated()) {
-            return true;
-        }
-        long lifetimeNanos = deadlineNanos - venue.nowNanos();
-        if (deadlineNanos > 0 && lifetimeNanos > LONG_LIFETIME_NANOS && version.finalised() >= 6) {
-            logins.noteLifetime(ticket.session.id(), lifetimeNanos);
-        }
-        return false;
+        return deadlineNanos != 0
+                && ((venue.nowNanos() > deadlineNanos && !holdsThoughDoubted(-deadlineNanos))
+                        || ticket.session.isOutdated());
     }
 
-    /**
-     * A front end negates the deadline of an order that may be older than the timeline. Only a measured outage lets that be judged,
-     * by when the order was made if its session gave it as long a life as it ever has.
-     */
-    private boolean holdsThoughDoubted(Ticket ticket, long deadlineNanos) {
+    /** A front end negates the deadline of an order that may be older than the timeline. Only a measured outage lets that be judged. */
+    private boolean holdsThoughDoubted(long deadlineNanos) {
         return venue.nowNanos() <= deadlineNanos
                 && timelines.isMeasured()
-                && deadlineNanos - Math.max(USUAL_LIFETIME_NANOS, logins.longestLifetimeNanos(ticket.session.id()))
-                        >= timelines.startedNanos(timelines.current());
+                && deadlineNanos - USUAL_LIFETIME_NANOS >= timelines.startedNanos(timelines.current());
     }
 
     long marketPrice(Ticket ticket, long quantity) {

@@ -4,7 +4,6 @@ import static meridian.frontend.orders.SteppedVenue.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import meridian.client.Response;
-import meridian.protocol.Envelope;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.soup.Soup;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -13,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A resend gives an order no new life, whether its deadline is 0 (TG3) or long (RC6). */
+/** A resend gives an order no new life, although its deadline is 0 (TG3). */
 class ResentOrdersTest {
     private final SteppedVenue venue = SteppedVenue.onTheNewestVersion();
     private final BareClient first;
@@ -93,24 +92,6 @@ class ResentOrdersTest {
         expectLate(outcome(resume(first, 2), Messages.order(1)));
     }
 
-    @Test
-    void aLongDeadlineIsJudgedByTheLifetimeThatItsSessionUses() {
-        outcome(first, orderForAMinute(1));
-        venue.runMillis(100);
-        UnsafeBuffer unsent = orderForAMinute(2);
-        venue.quorum = false;
-        venue.runMillis(8_000);
-        venue.startTimeline(0);
-        venue.runMillis(300);
-        BareClient second = resume(first, 2);
-
-        assertThat(outcome(second, unsent))
-                .isInstanceOfSatisfying(
-                        Response.Rejected.class,
-                        rejected -> assertThat(rejected.reason()).isEqualTo(RejectReason.VenueRestarted));
-        assertThat(outcome(second, orderForAMinute(3))).isInstanceOf(Response.OrderAccepted.class);
-    }
-
     private BareClient resume(BareClient earlier, int frontEnd) {
         BareClient client =
                 BareClient.loggedIn(venue, frontEnd, ALICE, earlier.last().number() + 1);
@@ -122,12 +103,6 @@ class ResentOrdersTest {
         client.request(order);
         venue.runMillis(10);
         return client.last();
-    }
-
-    private UnsafeBuffer orderForAMinute(long id) {
-        UnsafeBuffer order = Messages.order(id);
-        Envelope.setDeadline(order, 0, venue.epochNanos() + 60_000_000_000L);
-        return order;
     }
 
     private static void expectLate(Response outcome) {

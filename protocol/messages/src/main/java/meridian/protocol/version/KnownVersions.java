@@ -226,7 +226,6 @@ public final class KnownVersions {
             .withMessage(HangUpEncoder.TEMPLATE_ID)
             .withFields(LoggedInEncoder.TEMPLATE_ID, LoggedInEncoder.afterCutEncodingOffset())
             .withState("login.hungUp")
-            .withState("login.longestLifetimeMillis")
             // Chosen leverage and isolated positions.
             .withMessage(SetLeverageEncoder.TEMPLATE_ID)
             .withMessage(LeverageReportEncoder.TEMPLATE_ID)

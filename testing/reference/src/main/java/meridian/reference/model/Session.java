@@ -28,7 +28,6 @@ final class Session {
 
     boolean cancelOnDisconnect;
     boolean hungUp;
-    long longestLifetimeNanos;
     long burst;
     long firmBps;
     final Long2ObjectHashMap<Order> ordersByRef = new Long2ObjectHashMap<>();

@@ -224,17 +224,10 @@ final class Trading {
         if (venue.version >= 5 && deadlineNanos != 0) {
             long magnitude = Math.abs(deadlineNanos);
             require(venue.nowNanos <= magnitude, RejectReason.DeadlinePassed, magnitude, venue.nowNanos);
-            long leadNanos = magnitude - venue.timelineStartNanos;
-            boolean canBeJudged = venue.isTimelineMeasured
-                    && leadNanos >= 1_500 * Numbers.MILLION
-                    && leadNanos >= session.longestLifetimeNanos;
+            boolean canBeJudged =
+                    venue.isTimelineMeasured && magnitude - venue.timelineStartNanos >= 1_500 * Numbers.MILLION;
             require(!session.outdated && (deadlineNanos > 0 || canBeJudged), RejectReason.VenueRestarted);
             venue.countIf(deadlineNanos < 0, Case.DOUBTED_DEADLINE_HOLDS);
-            if (venue.finalVersion >= 6 && deadlineNanos > venue.nowNanos + 2_000 * Numbers.MILLION) {
-                session.longestLifetimeNanos = Math.max(
-                        session.longestLifetimeNanos,
-                        (deadlineNanos - venue.nowNanos) / Numbers.MILLION * Numbers.MILLION);
-            }
             return;
         }
         require(
