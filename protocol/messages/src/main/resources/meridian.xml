@@ -94,6 +94,8 @@
       <validValue name="TimerExpired" sinceVersion="4">21</validValue>
       <validValue name="Expired" sinceVersion="4">22</validValue>
       <validValue name="VenueRestarted" sinceVersion="5">23</validValue>
+      <validValue name="PositionClosed" sinceVersion="6">24</validValue>
+      <validValue name="ParentEnded" sinceVersion="6">25</validValue>
     </enum>
     <enum name="RejectReason" encodingType="uint8">
       <validValue name="UnknownRequest">1</validValue>
@@ -243,6 +245,7 @@
       <validValue name="Replace">3</validValue>
       <validValue name="MassCancel">4</validValue>
       <validValue name="Status">5</validValue>
+      <validValue name="Leverage" sinceVersion="6">6</validValue>
     </enum>
     <enum name="FixExecType" encodingType="uint8">
       <validValue name="Accepted">1</validValue>
@@ -264,6 +267,12 @@
       <validValue name="Stop">1</validValue>
       <validValue name="TakeProfit">2</validValue>
       <validValue name="Either" sinceVersion="6">3</validValue>
+      <validValue name="Trailing" sinceVersion="6">4</validValue>
+    </enum>
+    <enum name="Attachment" encodingType="uint8">
+      <validValue name="None">0</validValue>
+      <validValue name="Position">1</validValue>
+      <validValue name="Order">2</validValue>
     </enum>
     <enum name="TriggerSource" encodingType="uint8">
       <validValue name="Mark">0</validValue>
@@ -321,6 +330,8 @@
     <field name="expiresAt" id="16" type="int64"/>
     <field name="quoteAmount" id="17" type="int64"/>
     <field name="tag" id="18" type="OrderTag"/>
+    <field name="attachTo" id="19" type="Attachment" sinceVersion="6"/>
+    <field name="attachedStops" id="20" type="uint8" sinceVersion="6"/>
   </sbe:message>
   <!-- It begins as a ReplaceOrder does. -->
   <sbe:message name="ReplaceStop" id="7" sinceVersion="4">
@@ -840,6 +851,7 @@
     <field name="orderType" id="15" type="OrderType"/>
     <field name="timeInForce" id="16" type="TimeInForce"/>
     <field name="reduceOnly" id="17" type="Flag"/>
+    <field name="attachTo" id="18" type="Attachment" sinceVersion="6"/>
   </sbe:message>
   <sbe:message name="OrderFilled" id="104">
     <field name="sequence" id="1" type="int64"/>
@@ -1488,6 +1500,8 @@
     <field name="pairedWith" id="19" type="int64"/>
     <field name="expiresAt" id="20" type="int64"/>
     <field name="tag" id="21" type="OrderTag"/>
+    <field name="attachTo" id="22" type="Attachment" sinceVersion="6"/>
+    <field name="trailingTrigger" id="23" type="int64" sinceVersion="6"/>
   </sbe:message>
   <sbe:message name="TimelineReport" id="252" sinceVersion="4">
     <field name="timeline" id="1" type="int64"/>

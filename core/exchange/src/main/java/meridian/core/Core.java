@@ -137,6 +137,9 @@ public final class Core extends ExchangeView implements RecordHandler {
             passOver(kind, writerId);
         } else {
             dispatch(kind, writerId);
+            if (state.attached.areAnyUnclaimed() && (kind == RecordKind.REQUEST || kind == RecordKind.LOGIN)) {
+                trading.attachments().afterRecordOf(writerId);
+            }
             trading.followUps().afterRecord();
             trading.protection().afterRecord();
         }

@@ -77,7 +77,7 @@ final class FirstOutcomes {
             reports.request.getClOrdId(tag.bytes, 0);
         } else if (session.isDisabled() || session.isLocked()) {
             return false;
-        } else if (input.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.BLOCK_LENGTH)) {
+        } else if (input.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.attachToEncodingOffset())) {
             order.getTag(tag.bytes, 0);
         } else if (input.isWhole(ShedTaggedDecoder.TEMPLATE_ID, ShedTaggedDecoder.BLOCK_LENGTH)) {
             shed.getTag(tag.bytes, 0);

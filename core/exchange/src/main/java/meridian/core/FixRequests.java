@@ -22,6 +22,7 @@ import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassCancelDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceStopDecoder;
+import meridian.protocol.sbe.SetLeverageDecoder;
 import meridian.protocol.sbe.ShedDecoder;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.sbe.TriggerKind;
@@ -74,6 +75,7 @@ final class FixRequests {
                 && request.logon() == engine.moveTo(session.id()).logon()
                 && request.msgSeqNum() > engine.received()
                 && request.kind() != FixRequestKind.None
+                && (request.kind() != FixRequestKind.Leverage || state.version.finalised() >= 6)
                 && Input.isValid(request.kind(), FixRequestKind.SBE_UNKNOWN);
         if (!isInTurn) {
             flaw = RejectReason.LoginEnded;
@@ -122,7 +124,10 @@ final class FixRequests {
 
     /** @param refusal null if the request has had another outcome */
     void end(Session session, RejectReason refusal) {
-        if (isInTurn && (refusal != null || request.kind() == FixRequestKind.Status)) {
+        if (isInTurn
+                && (refusal != null
+                        || request.kind() == FixRequestKind.Status
+                        || request.kind() == FixRequestKind.Leverage)) {
             boolean isStatus = refusal == null || (isCopyOfAnOrder && request.resent() == Flag.Yes);
             boolean hasEnded = isNamed && !pickUp();
             if (hasEnded) {
@@ -162,7 +167,8 @@ final class FixRequests {
         request.getClOrdId(tag.bytes, 0);
         boolean isDuplicate = takesATag() && lookUp();
         isNamed = isCopyOfAnOrder = isDuplicate && named.rejection() == null;
-        boolean namesAnOrder = kind != FixRequestKind.NewOrder && kind != FixRequestKind.MassCancel;
+        boolean namesAnOrder =
+                kind == FixRequestKind.Cancel || kind == FixRequestKind.Replace || kind == FixRequestKind.Status;
         if (namesAnOrder && !(isCopyOfAnOrder && request.resent() == Flag.Yes)) {
             request.getOrigClOrdId(tag.bytes, 0);
             isNamed = lookUp() && named.session() == session.id();
@@ -259,6 +265,7 @@ final class FixRequests {
             case NewOrder -> ExtendedOrderDecoder.TEMPLATE_ID;
             case Cancel -> CancelOrderDecoder.TEMPLATE_ID;
             case Replace -> ReplaceStopDecoder.TEMPLATE_ID;
+            case Leverage -> SetLeverageDecoder.TEMPLATE_ID;
             default -> MassCancelDecoder.TEMPLATE_ID;
         };
         return input.cargoTemplateId() == wanted || input.cargoTemplateId() == ShedDecoder.TEMPLATE_ID;

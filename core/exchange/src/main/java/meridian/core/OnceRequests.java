@@ -55,7 +55,7 @@ final class OnceRequests {
 
     /** Whoever has lost an order's outcome, and sends the same bytes again, is told which order they made. */
     RejectReason replayed(Session session) {
-        if (!input.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.BLOCK_LENGTH)) {
+        if (!input.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.attachToEncodingOffset())) {
             return RejectReason.Replayed;
         }
         order.getTag(tag.bytes, 0);

@@ -113,7 +113,7 @@ public final class ReadAhead implements RecordHandler {
     }
 
     private void expectTag(Held record) {
-        if (record.length < Envelope.HEADER_BYTES + ExtendedOrderDecoder.BLOCK_LENGTH) {
+        if (record.length < Envelope.HEADER_BYTES + ExtendedOrderDecoder.attachToEncodingOffset()) {
             return;
         }
         int cargo = Envelope.cargoOffset(payloads, record.start, record.length);

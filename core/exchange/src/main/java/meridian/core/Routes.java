@@ -244,14 +244,19 @@ final class Routes {
     private void routeTags(ExtendedEntry extendedEntry, AccountOrders accountOrders) {
         int traders = bit(SessionKind.Trader);
         ExtendedOrderDecoder order = input.bind(new ExtendedOrderDecoder()::wrap);
-        route(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.BLOCK_LENGTH, traders, id -> {
-            if (order.triggerKind() == TriggerKind.Either) {
-                input.overwriteByte(
-                        ExtendedOrderDecoder.triggerKindEncodingOffset(),
-                        extendedEntry.chooseKind(order).value());
-            }
-            return extendedEntry.onOrder(ticket, id, newOrder, order);
-        });
+        routeExtended(
+                ExtendedOrderDecoder.TEMPLATE_ID,
+                ExtendedOrderDecoder.attachToEncodingOffset(),
+                ExtendedOrderDecoder.BLOCK_LENGTH,
+                traders,
+                id -> {
+                    if (order.triggerKind() == TriggerKind.Either) {
+                        input.overwriteByte(
+                                ExtendedOrderDecoder.triggerKindEncodingOffset(),
+                                extendedEntry.chooseKind(order).value());
+                    }
+                    return extendedEntry.onOrder(ticket, id, newOrder, order);
+                });
         CancelAccountOrderDecoder cancelAny = input.bind(new CancelAccountOrderDecoder()::wrap);
         route(
                 CancelAccountOrderDecoder.TEMPLATE_ID,

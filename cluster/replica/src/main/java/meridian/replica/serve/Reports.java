@@ -164,6 +164,8 @@ record Reports(Core core, Packets answer) {
                 .triggerPrice(order.conditions().triggerPrice())
                 .pairedWith(order.conditions().pairedWith())
                 .expiresAt(order.conditions().expiresAt())
+                .attachTo(order.conditions().attachTo())
+                .trailingTrigger(order.conditions().trailingTrigger())
                 .tag(order.tag());
     }
 

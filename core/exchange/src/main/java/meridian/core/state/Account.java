@@ -28,6 +28,7 @@ public final class Account extends Cursor {
     private static final Column HAS_RINGS = LAYOUT.inWord(3).derived("hasRings", Layout.FLAG_BITS);
     private static final Column CHANGED = LAYOUT.inWord(3).derived("changed", Layout.FLAG_BITS);
     private static final Column CHOOSES_MARGIN = LAYOUT.inWord(3).derived("choosesMargin", Layout.FLAG_BITS);
+    private static final Column HAS_ATTACHED = LAYOUT.inWord(3).derived("hasAttachedOrders", Layout.FLAG_BITS);
     private static final Column POSITIONS = LAYOUT.inWord(4).derived("positions", Layout.SHORT_ID_BITS);
     private static final Column LAP = LAYOUT.inWord(5).derived("lap", 38);
     private static final Column SENSITIVITY = LAYOUT.inWord(6).derived("sensitivity", 36);
@@ -142,6 +143,15 @@ public final class Account extends Cursor {
 
     void setChoosesMargin() {
         set(CHOOSES_MARGIN, true);
+    }
+
+    /** Whether it has any {@link AttachedOrders}. */
+    public boolean hasAttachedOrders() {
+        return is(HAS_ATTACHED);
+    }
+
+    void setHasAttachedOrders(boolean hasAny) {
+        set(HAS_ATTACHED, hasAny);
     }
 
     /** Whether its cross pool has no position. */

@@ -23,7 +23,7 @@ public final class ReleasedStops extends OrderAttribute {
         if (state.version.active() >= 5 && order.mayRest()) {
             int row = attach(order);
             set(row, RELEASED, true);
-            set(row, STOP_LOSS, kind == TriggerKind.Stop);
+            set(row, STOP_LOSS, kind != TriggerKind.TakeProfit);
         }
     }
 

@@ -16,9 +16,14 @@ public final class SafeguardRows extends DenseTable {
     private static final Column TIMERS = LAYOUT.unsigned("highestTimedSession", Layout.ID_BITS);
     private static final Column EXPIRIES = LAYOUT.unsigned("mostExpiring", Integer.SIZE);
 
+    private static final Column ATTACHED = LAYOUT.unsigned("mostAttached", Integer.SIZE);
+
     public final Most protections = new Most(PROTECTIONS, ROW_BYTES);
     public final Most timers = new Most(TIMERS, ROW_BYTES);
     public final Most expiries = new Most(EXPIRIES, KEYED_ROW_BYTES);
+
+    /** For {@link AttachedOrders}, and the {@link Peaks} that trailing stops may have. */
+    public final Most attached = new Most(ATTACHED, KEYED_ROW_BYTES);
 
     private final State state;
 
@@ -31,7 +36,7 @@ public final class SafeguardRows extends DenseTable {
 
     long bytes() {
         check(ROW);
-        return protections.bytes() + timers.bytes() + expiries.bytes();
+        return protections.bytes() + timers.bytes() + expiries.bytes() + attached.bytes();
     }
 
     /** For one of the tables. */

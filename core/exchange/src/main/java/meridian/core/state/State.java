@@ -47,7 +47,8 @@ public final class State {
     final OrderAttributes orderAttributes = new OrderAttributes();
     public final StopQueues stopQueues = store.add(new StopQueues(store));
     // Each OrderAttribute comes here, before the orders.
-    public final Stops stops = store.add(new Stops(store, orderAttributes, stopQueues));
+    public final AttachedOrders attached = store.add(new AttachedOrders(this));
+    public final Stops stops = store.add(new Stops(store, orderAttributes, stopQueues, attached));
     public final Pairs pairs = store.add(new Pairs(store, orderAttributes));
     public final Expiries expiries = store.add(new Expiries(this));
     public final ReleasedStops releasedStops = store.add(new ReleasedStops(this));

@@ -36,7 +36,7 @@ public final class StopQueues extends DenseTable {
     }
 
     public static int queue(int book, Side side, TriggerKind kind, TriggerSource source) {
-        boolean rises = (side == Side.Buy) == (kind == TriggerKind.Stop);
+        boolean rises = (side == Side.Buy) == (kind != TriggerKind.TakeProfit);
         return PER_BOOK * book + (source == TriggerSource.LastTrade ? BY_LAST_TRADE : 0) + (rises ? RISING : 0);
     }
 

@@ -43,6 +43,17 @@ public final class SortedRows {
         return first;
     }
 
+    /** The row that follows one which is here, or {@code NONE}. */
+    public int after(int row) {
+        int next = NONE;
+        for (int top = root; top != NONE; ) {
+            Column way = wayTo(row, top);
+            next = way.equals(lower) ? top : next;
+            top = child(top, way);
+        }
+        return next;
+    }
+
     /** Lists the first rows, up to so many. */
     public void listFirst(int most, Numbers rows) {
         rows.clear();

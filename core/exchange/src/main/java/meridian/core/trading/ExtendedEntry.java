@@ -20,12 +20,15 @@ public final class ExtendedEntry {
     private final Tagging tagging;
     private final BuysByAmount buysByAmount;
     private final Pairing pairing;
+    private final Attachments attachments;
     private final TimeLimits timeLimits;
     private final Version version;
     private final Matching matching;
     private final Responses responses;
 
-    ExtendedEntry(State state, OrderEntry entry, Risk risk, Matching matching, Responses responses) {
+    ExtendedEntry(
+            State state, OrderEntry entry, Risk risk, Matching matching, Attachments attachments, Responses responses) {
+        this.attachments = attachments;
         this.instruments = state.instruments;
         this.entry = entry;
         this.tagging = new Tagging(state, responses.breach);
@@ -51,11 +54,18 @@ public final class ExtendedEntry {
         if (refusal == null && (waits || request.pairedWith() != 0) && version.isRollingBack()) {
             refusal = RejectReason.FeatureNotActive;
         }
+        boolean attaches = Attachments.concern(request);
+        if (refusal == null && attaches && version.finalised() < 6) {
+            refusal = RejectReason.FeatureNotActive;
+        }
         if (refusal == null && request.expiresAt() != 0) {
             refusal = timeLimits.checkExpiry(request.expiresAt(), waits || Matching.mayRest(request.timeInForce()));
         }
         if (refusal == null && request.pairedWith() != 0) {
             refusal = pairing.check(ticket, request);
+        }
+        if (refusal == null && attaches) {
+            refusal = attachments.check(ticket, instrument, request);
         }
         if (refusal != null) {
             return refusal;
@@ -68,6 +78,9 @@ public final class ExtendedEntry {
                         : entry.open(ticket, clientOrderId, instrument, plain);
         if (refusal != null) {
             return refusal;
+        }
+        if (attaches) {
+            attachments.accept(ticket.order, request);
         }
         accept(ticket, request);
         if (waits) {
@@ -103,14 +116,15 @@ public final class ExtendedEntry {
         responses.accepted(ticket, request);
     }
 
-    private static RejectReason checkFields(Instrument instrument, OrderRequest plain, ExtendedOrderDecoder request) {
+    private RejectReason checkFields(Instrument instrument, OrderRequest plain, ExtendedOrderDecoder request) {
         RejectReason refusal = OrderEntry.checkFields(instrument, plain);
         if (refusal != null && refusal != RejectReason.FeatureNotActive) {
             return refusal;
         }
         boolean valid = request.quoteAmount() != 0
                 ? BuysByAmount.isValid(instrument, request)
-                : StopEntry.hasValidTrigger(request);
-        return valid ? refusal : RejectReason.InvalidField;
+                : StopEntry.hasValidTrigger(
+                        request, version.finalised() >= 6 && StopEntry.isValidTrail(instrument, request));
+        return valid && Attachments.areValid(instrument, request) ? refusal : RejectReason.InvalidField;
     }
 }

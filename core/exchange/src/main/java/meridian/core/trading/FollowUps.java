@@ -25,10 +25,12 @@ public final class FollowUps {
     private final StopQueues stopQueues;
     private final Instruments instruments;
     private final FollowUpTurns turns;
+    private final Attachments attachments;
     private final FollowUp[] kinds;
 
     /** @param kinds the most urgent first */
-    FollowUps(State state, FollowUp... kinds) {
+    FollowUps(State state, Attachments attachments, FollowUp... kinds) {
+        this.attachments = attachments;
         this.venue = state.venue;
         this.instruments = state.instruments;
         this.stopQueues = state.stopQueues;
@@ -49,6 +51,7 @@ public final class FollowUps {
 
     /** For the end of each record, so that a few stops are released before anybody can act on the price that triggered them. */
     public void afterRecord() {
+        attachments.review();
         int book = stopQueues.takeNewlyTriggered();
         if (book != 0 && turns.pacedNanos() - venue.nowNanos() < AHEAD_FOR_A_FIRST_STEP_NANOS) {
             step(instruments.listed(book));
@@ -58,6 +61,7 @@ public final class FollowUps {
 
     /** For a record that has had its round or its step. */
     void leaveTheRest() {
+        attachments.review();
         stopQueues.takeNewlyTriggered();
     }
 
@@ -73,6 +77,7 @@ public final class FollowUps {
         int work = 0;
         for (FollowUp kind; work < WORK_PER_STEP && (kind = firstDue(book)) != null; ) {
             work += kind.doNext(book);
+            work += attachments.review();
         }
         if (work > 0) {
             turns.setPacedNanos(Math.max(turns.pacedNanos(), venue.nowNanos()) + work * NANOS_PER_WORK);

@@ -10,6 +10,7 @@ import meridian.core.state.Pricing;
 import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.StopQueues;
+import meridian.core.state.Stops;
 import meridian.core.state.Venue;
 import meridian.core.wire.Feed;
 import meridian.protocol.sbe.IndexPriceDecoder;
@@ -33,6 +34,7 @@ public final class IndexPrices {
     private final Pricing pricing;
     private final FeedPrices feedPrices;
     private final StopQueues stopQueues;
+    private final Stops stops;
     private final MarkPrices marks;
     private final Feed feed;
 
@@ -44,6 +46,7 @@ public final class IndexPrices {
         this.pricing = state.pricing;
         this.feedPrices = state.feedPrices;
         this.stopQueues = state.stopQueues;
+        this.stops = state.stops;
         this.marks = marks;
         this.feed = feed;
     }
@@ -195,6 +198,7 @@ public final class IndexPrices {
         pricing.noteObservation(instrument.id(), observedNanos);
         if (instrument.isPerpetual()) {
             marks.onNewIndex(instrument, pricing.noteIndexSet(instrument.id(), venue.nowNanos()));
+            stops.followMark(instrument);
         } else {
             instrument.setReferencePrice(index);
         }

@@ -156,6 +156,9 @@ final class Settlement {
 
         perpetual.addOpenInterest(Math.max(0, size + side.signed(quantity)) - Math.max(0, size));
         margin.fill(ticket, quantity, side.signed(opened) - released, amounts.funding);
+        if (ticket.account.hasAttachedOrders()) {
+            state.attached.onFill(ticket.order, position.size());
+        }
     }
 
     /** A division costs less than a branch that is a coin toss. */

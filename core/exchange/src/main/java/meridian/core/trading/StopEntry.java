@@ -1,6 +1,6 @@
 package meridian.core.trading;
 
-import meridian.core.state.BookSide;
+import meridian.core.state.AttachedOrders;
 import meridian.core.state.Footprint;
 import meridian.core.state.Instrument;
 import meridian.core.state.OpenOrders;
@@ -12,6 +12,7 @@ import meridian.core.state.Ticket;
 import meridian.core.wire.Breach;
 import meridian.core.wire.Input;
 import meridian.core.wire.Responses;
+import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.OrderType;
@@ -27,6 +28,7 @@ final class StopEntry {
 
     private final Stops stops;
     private final StopQueues queues;
+    private final AttachedOrders attached;
     private final OpenOrders openOrders;
     private final Footprint footprint;
     private final OrderEntry entry;
@@ -37,6 +39,7 @@ final class StopEntry {
     StopEntry(State state, OrderEntry entry, Risk risk, Responses responses) {
         this.stops = state.stops;
         this.queues = state.stopQueues;
+        this.attached = state.attached;
         this.openOrders = state.openOrders;
         this.footprint = state.footprint;
         this.entry = entry;
@@ -45,11 +48,20 @@ final class StopEntry {
         this.breach = responses.breach;
     }
 
-    static boolean hasValidTrigger(ExtendedOrderDecoder request) {
+    static boolean isValidTrail(Instrument book, ExtendedOrderDecoder request) {
+        return book.isPerpetual()
+                && request.orderType() == OrderType.Market
+                && request.triggerSource() == TriggerSource.Mark;
+    }
+
+    /** @param mayTrail whether the kind Trailing is valid for it */
+    static boolean hasValidTrigger(ExtendedOrderDecoder request, boolean mayTrail) {
         if (request.triggerKind() == TriggerKind.None) {
             return request.triggerSource() == TriggerSource.Mark && request.triggerPrice() == 0;
         }
-        return (request.triggerKind() == TriggerKind.Stop || request.triggerKind() == TriggerKind.TakeProfit)
+        return (request.triggerKind() == TriggerKind.Stop
+                        || request.triggerKind() == TriggerKind.TakeProfit
+                        || (request.triggerKind() == TriggerKind.Trailing && mayTrail))
                 && Input.isValid(request.triggerSource(), TriggerSource.SBE_UNKNOWN)
                 && request.timeInForce() != TimeInForce.PostOnly
                 && request.timeInForce() != TimeInForce.FillOrKill
@@ -65,8 +77,17 @@ final class StopEntry {
         ticket.order.setConditions(reduceOnly, 0);
         long trigger = request.triggerPrice();
         int queue = StopQueues.queue(book.id(), request.side(), request.triggerKind(), request.triggerSource());
-        long price = request.orderType() == OrderType.Market ? trigger : request.price();
-        RejectReason refusal = checkTerms(ticket, queue, trigger, price, request.quantity());
+        long peak = request.triggerKind() == TriggerKind.Trailing ? stops.firstPeak(book, queue) : 0;
+        RejectReason refusal = checkTrigger(book, trigger);
+        if (refusal == null && peak != 0) {
+            refusal = checkTrail(ticket, Stops.triggerBehind(queue, peak, trigger), request.quantity());
+        } else if (refusal == null) {
+            long price = request.orderType() == OrderType.Market ? trigger : request.price();
+            refusal = checkTerms(ticket, price, request.quantity());
+            refusal = refusal != null || request.attachTo() == Attachment.Order
+                    ? refusal
+                    : checkNotReached(book, queue, trigger);
+        }
         if (refusal == null) {
             refusal = checkRoom(ticket);
         }
@@ -75,6 +96,12 @@ final class StopEntry {
         }
         if (refusal == null) {
             footprint.countStop(ticket.side());
+            if (request.attachTo() != Attachment.None) {
+                attached.addStop(ticket.order, request.attachTo());
+            }
+            if (peak != 0) {
+                stops.beginTrail(ticket.order, queue, peak);
+            }
             stops.add(ticket.order, request.quantity(), request.triggerKind(), request.triggerSource(), trigger);
             openOrders.add(ticket);
         }
@@ -87,15 +114,24 @@ final class StopEntry {
         if (!ticket.instrument().takesOrders()) {
             return RejectReason.InstrumentNotOpen;
         }
-        if (!order.isWaiting() || queues.hasTriggered(stops.queue(order), stops.trigger(order))) {
+        if (!order.isWaiting() || stops.hasTriggered(order)) {
             return RejectReason.OrderTriggered;
         }
         boolean atMarket = order.price() == 0;
-        if (atMarket && price != 0) {
+        boolean trails = stops.kind(order) == TriggerKind.Trailing;
+        long trigger = newTrigger == 0 ? stops.trigger(order) : newTrigger;
+        if ((atMarket && price != 0) || (trails && trigger != stops.trigger(order))) {
             return RejectReason.InvalidField;
         }
-        long trigger = newTrigger == 0 ? stops.trigger(order) : newTrigger;
-        RejectReason refusal = checkTerms(ticket, stops.queue(order), trigger, atMarket ? trigger : price, quantity);
+        RejectReason refusal = checkTrigger(ticket.instrument(), trigger);
+        if (refusal == null && trails) {
+            refusal = checkTrail(ticket, stops.presentTrigger(order), quantity);
+        } else if (refusal == null) {
+            refusal = checkTerms(ticket, atMarket ? trigger : price, quantity);
+            refusal = refusal != null || !attached.isArmed(order)
+                    ? refusal
+                    : checkNotReached(ticket.instrument(), stops.queue(order), trigger);
+        }
         if (refusal == null) {
             order.setPrice(price);
             stops.replace(order, quantity, trigger);
@@ -104,17 +140,27 @@ final class StopEntry {
         return refusal;
     }
 
-    private RejectReason checkTerms(Ticket ticket, int queue, long trigger, long price, long quantity) {
-        BookSide side = ticket.side();
-        Instrument book = side.instrument;
-        if (trigger <= 0 || trigger > book.maxPrice() || trigger % book.tickSize() != 0) {
-            return breach.offTheScale(RejectReason.InvalidTriggerPrice, book.tickSize(), book.maxPrice(), trigger);
-        }
+    private RejectReason checkTrigger(Instrument book, long trigger) {
+        return trigger <= 0 || trigger > book.maxPrice() || trigger % book.tickSize() != 0
+                ? breach.offTheScale(RejectReason.InvalidTriggerPrice, book.tickSize(), book.maxPrice(), trigger)
+                : null;
+    }
+
+    private RejectReason checkTrail(Ticket ticket, long trigger, long quantity) {
+        Instrument book = ticket.instrument();
+        return book.clampPrice(trigger) != trigger
+                ? RejectReason.InvalidTriggerPrice
+                : checkTerms(ticket, trigger - trigger % book.tickSize(), quantity);
+    }
+
+    private RejectReason checkTerms(Ticket ticket, long price, long quantity) {
         Order order = ticket.order;
-        RejectReason refusal = entry.checkTerms(side, price, price, quantity, order.isReduceOnly(), order.mayRest());
-        if (refusal != null && refusal != RejectReason.OutsidePriceBand) { // The band will have moved by then.
-            return refusal;
-        }
+        RejectReason refusal =
+                entry.checkTerms(ticket.side(), price, price, quantity, order.isReduceOnly(), order.mayRest());
+        return refusal == RejectReason.OutsidePriceBand ? null : refusal; // The band will have moved by then.
+    }
+
+    private RejectReason checkNotReached(Instrument book, int queue, long trigger) {
         long extreme = queues.extreme(book, queue);
         return StopQueues.reaches(queue, extreme, trigger)
                 ? breach.of(RejectReason.WouldTrigger, extreme, trigger)

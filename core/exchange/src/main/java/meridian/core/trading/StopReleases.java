@@ -27,6 +27,7 @@ final class StopReleases implements FollowUp {
     private final Risk risk;
     private final Matching matching;
     private final Cancels cancels;
+    private final Attachments attachments;
     private final DisplacedOrders displaced;
     private final WayBeforeVersionSix earlierWay;
     private final VoidOrders voids;
@@ -34,7 +35,15 @@ final class StopReleases implements FollowUp {
     private final Ticket ticket;
     private final Order order;
 
-    StopReleases(State state, OrderEntry entry, Risk risk, Matching matching, Cancels cancels, Responses responses) {
+    StopReleases(
+            State state,
+            OrderEntry entry,
+            Risk risk,
+            Matching matching,
+            Cancels cancels,
+            Attachments attachments,
+            Responses responses) {
+        this.attachments = attachments;
         this.version = state.version;
         this.stops = state.stops;
         this.pairs = state.pairs;
@@ -80,6 +89,7 @@ final class StopReleases implements FollowUp {
         RejectReason refusal = check();
         if (refusal == null) {
             displaced.cancelWithPartnerOf(ticket);
+            attachments.onRelease(order);
             open();
         } else {
             displaced.keep();

@@ -8,6 +8,7 @@ import meridian.core.wire.Output;
 public record Trading(
         OrderEntry entry,
         ExtendedEntry extendedEntry,
+        Attachments attachments,
         AccountOrders accountOrders,
         Tags tags,
         Cancels cancels,
@@ -38,10 +39,12 @@ public record Trading(
         Matching matching = new Matching(state, settlement, cancels, protection, output.feed());
         Deleveraging deleveraging = new Deleveraging(state, margin, settlement, cancels, output.feed());
         OrderEntry entry = new OrderEntry(state, risk, matching, cancels, output.responses());
+        Attachments attachments = new Attachments(state, cancels, output.responses().breach);
         AuctionCounts counts = new AuctionCounts(state, cancels, output.feed());
         return new Trading(
                 entry,
-                new ExtendedEntry(state, entry, risk, matching, output.responses()),
+                new ExtendedEntry(state, entry, risk, matching, attachments, output.responses()),
+                attachments,
                 new AccountOrders(state, entry, cancels, output.responses()),
                 state.tags,
                 cancels,
@@ -64,9 +67,10 @@ public record Trading(
                 new AuctionClock(state, counts, output.feed()),
                 new FollowUps(
                         state,
+                        attachments,
                         counts,
                         new Uncrossing(state, counts, risk, settlement, matching, cancels, output),
-                        new StopReleases(state, entry, risk, matching, cancels, output.responses()),
+                        new StopReleases(state, entry, risk, matching, cancels, attachments, output.responses()),
                         new StrandedStops(state, cancels)),
                 new Delisting(state, cancels, settlement),
                 updates,

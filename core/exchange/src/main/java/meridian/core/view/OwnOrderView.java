@@ -1,5 +1,6 @@
 package meridian.core.view;
 
+import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.OrderStatus;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.Side;
@@ -29,7 +30,14 @@ public record OwnOrderView(
 
     /** What an open order waits for, or ends with. */
     public record Conditions(
-            TriggerKind triggerKind, TriggerSource triggerSource, long triggerPrice, long pairedWith, long expiresAt) {
-        public static final Conditions NONE = new Conditions(TriggerKind.None, TriggerSource.Mark, 0, 0, 0);
+            TriggerKind triggerKind,
+            TriggerSource triggerSource,
+            long triggerPrice,
+            long pairedWith,
+            long expiresAt,
+            Attachment attachTo,
+            long trailingTrigger) {
+        public static final Conditions NONE =
+                new Conditions(TriggerKind.None, TriggerSource.Mark, 0, 0, 0, Attachment.None, 0);
     }
 }

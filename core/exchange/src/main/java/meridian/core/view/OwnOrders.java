@@ -151,6 +151,8 @@ public final class OwnOrders {
                                 .moveTo(state.pairs.partnerRow(order))
                                 .orderRef()
                         : 0,
-                state.expiries.expiresAtNanos(order));
+                state.expiries.expiresAtNanos(order),
+                state.attached.attachment(order),
+                waits && state.stops.kind(order) == TriggerKind.Trailing ? state.stops.presentTrigger(order) : 0);
     }
 }

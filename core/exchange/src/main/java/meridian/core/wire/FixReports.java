@@ -162,7 +162,7 @@ public final class FixReports {
                 .filledQuantity(order.filled())
                 .filledValue(order.filledValue());
         if (!hasEnded && type != FixExecType.Triggered && order.isWaiting()) {
-            outlet.encoder.triggerPrice(state.stops.trigger(order));
+            outlet.encoder.triggerPrice(state.stops.presentTrigger(order));
         }
     }
 

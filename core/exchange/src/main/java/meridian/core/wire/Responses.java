@@ -137,6 +137,7 @@ public final class Responses {
                 .price(order.price())
                 .quantity(order.open())
                 .triggerKind(request.triggerKind())
+                .attachTo(request.attachTo())
                 .triggerSource(request.triggerSource())
                 .triggerPrice(request.triggerPrice())
                 .pairedWith(request.pairedWith())

@@ -126,6 +126,10 @@ final class Account {
         }
         if (fill.order() != null) {
             fill.order().amountLeft -= fill.notional();
+            if (fill.sign() * size(fill.book()) > 0) {
+                fill.order().stops.forEach(stop -> stop.endedBefore = position(fill.book()).ended);
+                fill.order().stops.clear();
+            }
             fill.order().setOpen(fill.order().open() - fill.quantity());
             if (fill.order().open() == 0) {
                 orders.remove(fill.order());

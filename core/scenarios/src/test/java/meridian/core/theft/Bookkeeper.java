@@ -169,6 +169,12 @@ final class Bookkeeper implements OutputHandler {
     private void onTriggered(Account owner, OrderTriggeredDecoder triggered) {
         Account account = owner.poolWith(triggered.orderRef());
         OpenOrder order = account.order(triggered.orderRef());
+        if (order.endedBefore != null) {
+            verdict.reached(Event.ATTACHED_STOP_TRIGGERED);
+            if (order.endedBefore != account.position(order.book).ended) {
+                verdict.broken(Promise.OWN_POSITION, "%s has order %d triggered", account, order.ref);
+            }
+        }
         if (triggered.refusal() == RejectReason.InsufficientMargin) {
             verdict.reached(Event.RELEASE_LACKS_MARGIN);
         }
@@ -236,6 +242,7 @@ final class Bookkeeper implements OutputHandler {
             case ReduceOnly -> verdict.reached(Event.TRIMMED);
             case PairedOrder -> verdict.reached(Event.PARTNER_CANCELLED);
             case Expired, TimerExpired -> verdict.reached(Event.EXPIRED);
+            case PositionClosed -> verdict.reached(Event.ENDED_WITH_POSITION);
             case MatchLimit -> verdict.reached(Event.MATCH_LIMIT);
             case MarkMoved -> verdict.reached(Event.LAPSED);
             default -> {}

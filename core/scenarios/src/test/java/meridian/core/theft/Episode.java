@@ -97,6 +97,7 @@ final class Episode {
             case WAIT -> feed.pause(step);
             case OUTAGE -> feed.outage(step);
             case LEVERAGE -> extended.chooseLeverage(step, account, book);
+            case ATTACH -> extended.attach(step, account, book);
             case STOP -> extended.stop(step, account, book);
             case MASS_QUOTE -> extended.quote(step, account, book);
             case PROTECT -> extended.protect(step, account);

@@ -58,8 +58,10 @@ enum Event {
     // Closes to an accomplice and books of 100x lead to these.
     CLOSE_SPENT_BEYOND_MAINTENANCE,
     LIQUIDATED_BEYOND_TWO_FIFTHS,
-    // Only isolation leads to these.
+    // Only isolation and attached stops lead to these.
     POOL_TOPPED_UP,
+    ATTACHED_STOP_TRIGGERED,
+    ENDED_WITH_POSITION,
     POOL_GAVE_BACK,
     POOL_LIQUIDATED,
     FUND_PAID_FOR_POOL,

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.CancelAfterEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
@@ -65,6 +66,53 @@ final class ExtendedOrders {
                             .pairedWith(partner);
                 },
                 () -> "a %s at %d by %s, paired with %d".formatted(kind, trigger, source, partner));
+    }
+
+    void attach(Step step, Account account, Book book) {
+        if (!book.listing.perpetual()) {
+            return;
+        }
+        long size = account.size(book);
+        Side side = size == 0 ? Step.opposite(step.side()) : size > 0 ? Side.Sell : Side.Buy;
+        long tick = book.listing.units().tick();
+        long away = (Exact.bps(book.mark, Math.abs(step.price().bps()) / 2) / tick + 1) * tick;
+        TriggerKind kind = size != 0 && step.choice() % 2 == 1
+                ? TriggerKind.Trailing
+                : step.other() % 3 == 0 ? TriggerKind.TakeProfit : TriggerKind.Stop;
+        long trigger = kind == TriggerKind.Trailing
+                ? away
+                : book.mark / tick * tick + ((side == Side.Buy) == (kind == TriggerKind.Stop) ? away : -away);
+        OpenOrder stop = new OpenOrder(account, book, side, true, false);
+        stop.stop = true;
+        stop.endedBefore = size == 0 ? OpenOrder.DORMANT : account.position(book).ended;
+        venue.send
+                .write(new ExtendedOrderEncoder()::wrapAndApplyHeader)
+                .instrumentId((short) book.id())
+                .side(side)
+                .orderType(OrderType.Market)
+                .timeInForce(TimeInForce.ImmediateOrCancel)
+                .selfTradeRule(step.style().selfTradeRule())
+                .reduceOnly(Flag.Yes)
+                .quantity(Math.max(book.listing.units().lot(), Math.abs(size)))
+                .triggerKind(kind)
+                .triggerSource(
+                        kind == TriggerKind.Trailing || step.other() % 2 == 0
+                                ? TriggerSource.Mark
+                                : TriggerSource.LastTrade)
+                .triggerPrice(trigger)
+                .attachTo(size == 0 ? Attachment.Order : Attachment.Position);
+        send(account, stop, () -> "%s attaches a %s at %d on %s".formatted(account, kind, trigger, book));
+        if (size == 0) {
+            place(
+                    step,
+                    account,
+                    book,
+                    (order, message) -> {
+                        order.stops.add(stop);
+                        message.attachedStops((short) 1);
+                    },
+                    () -> "with that stop");
+        }
     }
 
     void expire(Step step, Account account, Book book) {

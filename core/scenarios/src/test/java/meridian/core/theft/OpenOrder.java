@@ -1,9 +1,13 @@
 package meridian.core.theft;
 
+import java.util.ArrayList;
+import java.util.List;
 import meridian.protocol.sbe.Side;
 
 /** An order, and what it could still cost. That is worked out here, whatever the core has set aside. */
 final class OpenOrder {
+    static final int DORMANT = -1;
+
     final Book book;
     final Side side;
     final boolean reduceOnly;
@@ -12,6 +16,11 @@ final class OpenOrder {
     long total;
     boolean stop;
     boolean quote;
+    /** For an attached stop: how many positions had ended before the one that it is for, or {@link #DORMANT}. */
+    Integer endedBefore;
+    /** Those that are attached to it. */
+    final List<OpenOrder> stops = new ArrayList<>();
+
     String tag = "";
     /** 0 for never. */
     long expiresAt;

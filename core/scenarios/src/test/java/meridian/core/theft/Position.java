@@ -5,6 +5,9 @@ final class Position {
     final Book book;
     long size;
     long cost;
+    /** How often it has been closed, or has changed sides. */
+    int ended;
+
     private long paid;
 
     Position(Book book) {
@@ -22,6 +25,7 @@ final class Position {
         long released = closed == 0 ? 0 : Exact.towardZero(cost, closed, Math.abs(size));
         long opened = Exact.floor(fill.notional(), fill.quantity() - closed, fill.quantity());
         paid = book.fundingIndex;
+        ended += closed > 0 && closed == Math.abs(size) ? 1 : 0;
         size += fill.sign() * fill.quantity();
         cost += fill.sign() * opened - released;
         return -fill.sign() * (fill.notional() - opened) - released - owed;

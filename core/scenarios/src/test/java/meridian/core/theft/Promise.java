@@ -20,6 +20,7 @@ enum Promise {
     ONE_ORDER("a tag names one open order of its account, and is refused only if that account has used it"),
     OWN_RIGHTS("no session does what its kind or its roles forbid, or gives itself more rights"),
     REDUCE_ONLY("reduce-only orders and imposed fills never open or enlarge a position"),
+    OWN_POSITION("an attached stop triggers only while the position that it is for is open"),
     NO_FLAT_DEBT("no flat account keeps a negative balance"),
     CAN_CLOSE("a healthy trader with no orders can have a market order for its whole position accepted"),
     LIQUIDATION("only an unhealthy account is liquidated, and only rounding can make a solvent one bankrupt"),

@@ -67,7 +67,9 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
         /** Another account bids for some of a position at a bad price, and its holder closes that much at market. */
         DUMP(40, false),
         /** An account chooses a leverage, and may try to move its position into another pool. */
-        LEVERAGE(6, false);
+        LEVERAGE(6, false),
+        /** A stop for the position, which may trail. An account with none sends one for an order, and then that order. */
+        ATTACH(16, false);
 
         private final int weight;
         private final boolean movesMarks;

@@ -45,7 +45,7 @@ class TheftSearchTest {
     }
 
     @Test
-    void andOneWithIsolatedPositionsAndChosenLeverage() {
+    void andOneWithIsolatedPositionsChosenLeverageAndAttachedStops() {
         search(Scenario.FIRST_ISOLATING_SEED, EnumSet.range(Event.POOL_TOPPED_UP, Event.MODE_CHANGE_REFUSED));
     }
 

@@ -230,6 +230,13 @@ public final class KnownVersions {
             .withMessage(SetLeverageEncoder.TEMPLATE_ID)
             .withMessage(LeverageReportEncoder.TEMPLATE_ID)
             .withState("marginChoice")
+            // Attached and trailing stops.
+            .withFields(ExtendedOrderEncoder.TEMPLATE_ID, ExtendedOrderEncoder.attachToEncodingOffset())
+            .withFields(ExtendedOrderAcceptedEncoder.TEMPLATE_ID, ExtendedOrderAcceptedEncoder.attachToEncodingOffset())
+            .withFields(OrderReportEncoder.TEMPLATE_ID, OrderReportEncoder.attachToEncodingOffset())
+            .withState("attachedOrder")
+            .withState("peak")
+            .withState("safeguardRows.mostAttached")
             // Witnesses that follow the lead to the other site.
             .withMessage(MoveWitnessesEncoder.TEMPLATE_ID)
             // Books that are held after a loss of records, or while the clocks are in doubt.

@@ -74,6 +74,8 @@ class DifferentialTest {
                                     && value != RejectReason.TagForgotten
                                     && value != RejectReason.InvalidLeverage
                                     && value != RejectReason.PositionOpen
+                                    && value != CancelReason.PositionClosed
+                                    && value != CancelReason.ParentEnded
                                     && value != RejectReason.AccessUnconfirmed
                                     && value != RejectReason.ClocksInDoubt
                                     && !OF_VERSION_FIVE.contains(value)

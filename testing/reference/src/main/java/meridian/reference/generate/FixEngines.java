@@ -11,6 +11,7 @@ import meridian.protocol.sbe.FixRequestKind;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopEncoder;
+import meridian.protocol.sbe.SetLeverageEncoder;
 import meridian.protocol.sbe.ShedEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
@@ -49,6 +50,14 @@ final class FixEngines {
                     trader,
                     tape.carry(tape.start(new MassCancelEncoder()).instrumentId((short) dice.pick(world.markets).id)),
                     FixRequestKind.MassCancel,
+                    extendedOrders.newTag());
+        } else if (world.newestVersion() >= 6 && dice.oneIn(30)) {
+            send(
+                    trader,
+                    tape.carry(tape.start(new SetLeverageEncoder())
+                            .instrumentId((short) dice.pick(world.markets).id)
+                            .leverage(dice.oneOf(99, 500, 1_000))),
+                    FixRequestKind.Leverage,
                     extendedOrders.newTag());
         } else if (sent.isEmpty() || dice.oneIn(2)) {
             newOrder(trader, sent);

@@ -178,6 +178,11 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(Feature.FIX, 1_200, engines::act);
         if (world.newestVersion() >= 6) {
             Copies copies = new Copies(dice, world, tape, nodes, orders, engines);
+            Brackets brackets = new Brackets(dice, world, tape, traders, orders, nodes);
+            weigh(Feature.STOPS, 300, brackets::toAnOrder);
+            weigh(Feature.STOPS, 200, brackets::toAPosition);
+            weigh(Feature.STOPS, 200, brackets::trail);
+            weigh(Feature.STOPS, 1, unspoiled(1, brackets::trailABacklog));
             weigh(Feature.TAGS, 300, copies::any);
             weigh(Feature.TAGS, 1, copies::overflowTheMemory);
             weigh(Feature.FIX, 1, unspoiled(1, copies::finaliseAmidFixOrders));

@@ -106,6 +106,7 @@ public final class Exchange implements RecordHandler {
         outputs = new Outputs(venue, handler);
         OpenOrders openOrders = new OpenOrders(venue);
         cancelling = new Cancelling(venue, outputs, openOrders);
+        venue.attachments.cancelWith(cancelling);
         Settlement settlement = new Settlement(venue, outputs, openOrders);
         protections = new Protections(venue, outputs, cancelling);
         timers = new Timers(venue, outputs, cancelling, protections);
@@ -237,6 +238,10 @@ public final class Exchange implements RecordHandler {
                 outputs.rejected(session, rejection);
             }
         }
+        if ((kind == RecordKind.REQUEST || kind == RecordKind.LOGIN) && session != null && !venue.isRejected) {
+            venue.attachments.afterRequest(session);
+        }
+        venue.attachments.review();
         if (venue.firstTriggered != null) {
             followUp.afterTriggering(venue.firstTriggered);
             venue.firstTriggered = null;
@@ -309,6 +314,7 @@ public final class Exchange implements RecordHandler {
         followUp.round();
         delisting.onTick();
         liquidation.onTick();
+        venue.attachments.review();
         venue.firstTriggered = null;
     }
 

@@ -4,8 +4,10 @@ import static meridian.reference.model.Rejection.require;
 import static meridian.reference.model.Rejection.requireAtLeast;
 import static meridian.reference.model.Rejection.requireAtMost;
 
+import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.RejectReason;
@@ -49,6 +51,7 @@ final class ExtendedOrders {
         require(
                 request.quoteAmount() == 0 ? hasValidTrigger(request) : isValidBuyByAmount(request, instrument),
                 RejectReason.InvalidField);
+        require(isValidAttachmentAndTrail(request, instrument), RejectReason.InvalidField);
         NewOrderDecoder plain = new NewOrderDecoder()
                 .wrap(request.buffer(), request.offset(), NewOrderDecoder.BLOCK_LENGTH, NewOrderDecoder.SCHEMA_VERSION);
         Order order = trading.draft(session, instrument, plain);
@@ -89,22 +92,50 @@ final class ExtendedOrders {
         if (request.triggerKind() != TriggerKind.None) {
             order.stage = Order.Stage.WAITING;
             order.queue = order.instrument.waiting.queueFor(order.side, request.triggerKind(), request.triggerSource());
-            order.isStopLoss = request.triggerKind() == TriggerKind.Stop;
+            order.isStopLoss = request.triggerKind() != TriggerKind.TakeProfit;
             order.trigger = request.triggerPrice();
         }
+        if (request.triggerKind() == TriggerKind.Trailing) {
+            // A distance of 0 is refused as a trigger of 0 is.
+            order.distance = request.triggerPrice();
+            order.trigger = order.distance == 0 ? 0 : order.queue.firstTrigger(order.distance);
+        }
+        boolean attaches = request.attachTo() != Attachment.None
+                || request.attachedStops() != 0
+                || request.triggerKind() == TriggerKind.Trailing;
         if (order.waits() || request.pairedWith() != 0 || request.expiresAt() != 0) {
             venue.requireNoRollback();
+        }
+        if (attaches) {
+            venue.requireFinal(6);
         }
         if (request.expiresAt() != 0) {
             checkExpiry(order, request.expiresAt());
             order.expiresAt = request.expiresAt();
         }
         order.partner = partner(order, request.pairedWith());
+        if (attaches) {
+            venue.attachments.check(order, request);
+        }
         if (order.waits()) {
             stops.checkNew(order);
         } else {
             trading.check(order);
         }
+    }
+
+    private boolean isValidAttachmentAndTrail(ExtendedOrderDecoder request, Instrument book) {
+        boolean trails = request.triggerKind() == TriggerKind.Trailing;
+        boolean reduceOnly = request.reduceOnly() == Flag.Yes;
+        boolean mayTrail = venue.finalVersion >= 6
+                && book.perpetual
+                && request.orderType() == OrderType.Market
+                && request.triggerSource() == TriggerSource.Mark
+                && request.attachTo() != Attachment.Order;
+        return (!trails || mayTrail)
+                && Numbers.isKnown(request.attachTo())
+                && (request.attachTo() == Attachment.None || (reduceOnly && request.triggerKind() != TriggerKind.None))
+                && (request.attachedStops() == 0 || (request.attachedStops() <= 4 && book.perpetual && !reduceOnly));
     }
 
     private static boolean hasValidTrigger(ExtendedOrderDecoder request) {

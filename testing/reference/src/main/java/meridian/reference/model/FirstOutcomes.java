@@ -83,7 +83,7 @@ final class FirstOutcomes {
         if (session.disabled || session.locked) {
             return "";
         }
-        if (request.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.BLOCK_LENGTH)) {
+        if (request.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.attachToEncodingOffset())) {
             return Tags.text(request.read(new ExtendedOrderDecoder())::tag);
         }
         return request.isWhole(ShedTaggedDecoder.TEMPLATE_ID, ShedTaggedDecoder.BLOCK_LENGTH)

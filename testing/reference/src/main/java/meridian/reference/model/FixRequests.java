@@ -17,6 +17,7 @@ import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
+import meridian.protocol.sbe.SetLeverageDecoder;
 import meridian.protocol.sbe.ShedDecoder;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.sbe.TriggerKind;
@@ -78,7 +79,8 @@ final class FixRequests {
                 || request.logon() != session.logon
                 || request.msgSeqNum() <= session.received
                 || !Numbers.isKnown(kind)
-                || kind == FixRequestKind.None) {
+                || kind == FixRequestKind.None
+                || (kind == FixRequestKind.Leverage && venue.finalVersion < 6)) {
             venue.count(Case.FIX_OUT_OF_TURN);
             return;
         }
@@ -185,7 +187,10 @@ final class FixRequests {
                 WaitingOrders.TriggerQueue queue = order.instrument.waiting.queueFor(order.side, kind, source);
                 boolean isStated = rulesOut(0, 1) == (kind == TriggerKind.TakeProfit) && !rulesOut(1, source.value());
                 if (order.waits() && order.queue == queue) {
-                    require(!rulesOut(0, kind.value()) && !rulesOut(1, source.value()), RejectReason.InvalidField);
+                    require(
+                            !rulesOut(0, (order.distance != 0 ? TriggerKind.Trailing : kind).value())
+                                    && !rulesOut(1, source.value()),
+                            RejectReason.InvalidField);
                 } else if (!order.waits() && isStated) {
                     long trigger = bytes.getLong(CARGO_BLOCK + ReplaceStopDecoder.triggerPriceEncodingOffset());
                     reached |= trigger > 0 && queue.reaches(queue.extreme(), trigger);
@@ -204,7 +209,7 @@ final class FixRequests {
     }
 
     private static boolean namesAnOrder(FixRequestKind kind) {
-        return kind != FixRequestKind.NewOrder && kind != FixRequestKind.MassCancel;
+        return kind != FixRequestKind.NewOrder && kind != FixRequestKind.MassCancel && kind != FixRequestKind.Leverage;
     }
 
     private static int cargoOf(FixRequestKind kind) {
@@ -212,6 +217,7 @@ final class FixRequests {
             case NewOrder -> ExtendedOrderDecoder.TEMPLATE_ID;
             case Cancel -> CancelOrderDecoder.TEMPLATE_ID;
             case Replace -> ReplaceStopDecoder.TEMPLATE_ID;
+            case Leverage -> SetLeverageDecoder.TEMPLATE_ID;
             default -> MassCancelDecoder.TEMPLATE_ID;
         };
     }

@@ -57,6 +57,7 @@ final class FollowUp {
         int work = 0;
         for (IntSupplier item = nextItem(book); item != null && work < STEP_WORK; item = nextItem(book)) {
             work += item.getAsInt();
+            work += venue.attachments.review();
         }
         if (work > 0) {
             pacedNanos = Math.max(pacedNanos, venue.nowNanos) + work * NANOS_PER_WORK;

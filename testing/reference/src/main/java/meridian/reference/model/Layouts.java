@@ -7,6 +7,8 @@ import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
 import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.ClearingResumeDecoder;
 import meridian.protocol.sbe.DepositDecoder;
+import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
@@ -45,6 +47,7 @@ final class Layouts {
                 ClearingLogonDecoder.TEMPLATE_ID,
                 ClearingLogonDecoder.resetsEncodingOffset(),
                 ClearingLogonDecoder.firstUnseenEncodingOffset());
+        appended(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.attachToEncodingOffset());
         appended(MoveFundsDecoder.TEMPLATE_ID, MoveFundsDecoder.referenceEncodingOffset());
         appended(
                 ClearingResumeDecoder.TEMPLATE_ID,
@@ -104,6 +107,8 @@ final class Layouts {
                 ClearingLogonAnsweredDecoder.firstUnconfirmedEncodingOffset();
             case LoggedInDecoder.TEMPLATE_ID -> LoggedInDecoder.afterCutEncodingOffset();
             case RejectedDecoder.TEMPLATE_ID -> RejectedDecoder.finalForTagEncodingOffset();
+            case ExtendedOrderDecoder.TEMPLATE_ID -> ExtendedOrderDecoder.attachToEncodingOffset();
+            case ExtendedOrderAcceptedDecoder.TEMPLATE_ID -> ExtendedOrderAcceptedDecoder.attachToEncodingOffset();
             case MoveFundsDecoder.TEMPLATE_ID -> MoveFundsDecoder.referenceEncodingOffset();
             default -> message.sbeBlockLength();
         };

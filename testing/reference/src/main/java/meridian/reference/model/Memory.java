@@ -22,6 +22,7 @@ final class Memory {
         long mostWaiting;
         long mostTags;
         long mostExpiring;
+        long mostAttached;
         long highestProtectedId;
         long highestTimedId;
         long requestEnds;
@@ -42,7 +43,7 @@ final class Memory {
                     + HOLDING_BYTES * mostHoldings
                     + 320 * mostWaiting
                     + 160 * mostTags
-                    + 80 * mostExpiring
+                    + 80 * (mostExpiring + mostAttached)
                     + 64 * (highestProtectedId + highestTimedId)
                     + 32 * requestEnds
                     + 160 * choices
@@ -61,6 +62,7 @@ final class Memory {
             copy.mostWaiting = mostWaiting;
             copy.mostTags = mostTags;
             copy.mostExpiring = mostExpiring;
+            copy.mostAttached = mostAttached;
             copy.highestProtectedId = highestProtectedId;
             copy.highestTimedId = highestTimedId;
             copy.requestEnds = requestEnds;

@@ -60,7 +60,7 @@ final class Nonces {
     }
 
     Rejection rejectionOfReplay(Session session, Payload request) {
-        Order taker = request.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.BLOCK_LENGTH)
+        Order taker = request.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.attachToEncodingOffset())
                 ? venue.tags.takerOf(session.account, Tags.text(request.read(new ExtendedOrderDecoder())::tag))
                 : null;
         return taker == null

@@ -50,6 +50,7 @@ final class OpenOrders {
     void add(Order order) {
         venue.memory.apply(venue.memory.accepting(order));
         order.session.add(order);
+        venue.attachments.add(order);
         order.account.openOrders++;
         venue.openOrders++;
         venue.memory.countOpen(order, 1);
@@ -73,6 +74,7 @@ final class OpenOrders {
     void stopWaiting(Order order) {
         order.instrument.waiting.remove(order);
         venue.waitingOrders--;
+        venue.attachments.onNoLongerWaiting(order);
         order.stage = Order.Stage.RELEASED;
     }
 
@@ -101,6 +103,7 @@ final class OpenOrders {
         }
         venue.quotes -= order.isQuote() ? 1 : 0;
         order.session.remove(order);
+        venue.attachments.remove(order);
         order.account.openOrders--;
         venue.openOrders--;
         venue.memory.countOpen(order, -1);

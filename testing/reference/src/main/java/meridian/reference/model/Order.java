@@ -43,7 +43,14 @@ final class Order {
     WaitingOrders.TriggerQueue queue;
 
     long trigger;
+    /** 0 unless it trails. */
+    long distance;
+
     boolean isStopLoss;
+    /** Null unless it is an attached stop, or a parent. */
+    Attachments.Stage attachment;
+
+    Order parent;
     Order partner;
     String tag;
     boolean wasRenamed;
@@ -109,6 +116,16 @@ final class Order {
 
     boolean isStopLossReleasedAfter(long sequence) {
         return isStopLoss && releasedAt > sequence;
+    }
+
+    /** For a stop. */
+    boolean isArmed() {
+        return attachment != Attachments.Stage.UNCLAIMED && attachment != Attachments.Stage.DORMANT;
+    }
+
+    /** As it was given. */
+    long statedTrigger() {
+        return distance != 0 ? distance : trigger;
     }
 
     boolean isPlainAndActive() {

@@ -106,7 +106,7 @@ final class OrderChanges {
         trading.tradable(order.instrument.id);
         require(order.waits() ? !order.queue.hasTriggered(order) : trigger == 0, RejectReason.OrderTriggered);
         if (order.waits()) {
-            stops.replace(order, price, total, trigger == 0 ? order.trigger : trigger, order.session == sender);
+            stops.replace(order, price, total, trigger == 0 ? order.statedTrigger() : trigger, order.session == sender);
         } else {
             trading.replace(order, price, total, order.session == sender);
         }

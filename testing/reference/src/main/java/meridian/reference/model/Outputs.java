@@ -145,6 +145,7 @@ final class Outputs {
                         .timeInForce(request.timeInForce())
                         .reduceOnly(request.reduceOnly())
                         .triggerKind(request.triggerKind())
+                        .attachTo(request.attachTo())
                         .triggerSource(request.triggerSource())
                         .triggerPrice(request.triggerPrice())
                         .pairedWith(request.pairedWith())
@@ -277,7 +278,7 @@ final class Outputs {
                         .quantity(order.open)
                         .openQuantity(order.open)
                         .keptPlace(Flag.No)
-                        .triggerPrice(order.trigger));
+                        .triggerPrice(order.statedTrigger()));
         fix.report(order, FixExecType.Replaced, outcome);
     }
 

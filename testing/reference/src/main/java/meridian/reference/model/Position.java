@@ -1,9 +1,12 @@
 package meridian.reference.model;
 
+import java.util.ArrayList;
+import java.util.List;
 import meridian.protocol.sbe.Side;
 
 /** An account's position in a perpetual, and the quantities of its open orders there (section 7). */
 final class Position {
+    final List<Order> attached = new ArrayList<>(0);
     Instrument instrument;
 
     long size;
@@ -57,6 +60,10 @@ final class Position {
 
     long exposure() {
         return Math.max(reach(Side.Buy), reach(Side.Sell));
+    }
+
+    int accountId() {
+        return owner.account.id;
     }
 
     boolean isIsolated() {

@@ -18,6 +18,9 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 
 final class Session {
+    /** Oldest first. */
+    final List<Order> unclaimed = new ArrayList<>();
+
     /** From so many orders on, a mass cancel on one instrument does not look through them all. */
     static final int MANY_ORDERS = 200;
 

@@ -39,6 +39,7 @@ final class Settlement {
             venue.fundingTaken += funding;
             instrument.largestHolders.beforeFill(order.account, order.position);
             proceeds = order.position.settle(order.side, quantity, notional);
+            venue.attachments.onFill(order);
         } else {
             long sign = order.buys() ? 1 : -1;
             proceeds = -sign * notional;

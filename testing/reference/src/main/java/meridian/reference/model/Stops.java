@@ -27,7 +27,7 @@ final class Stops {
 
     /** Checks 1 to 6 of "Accepting a stop". */
     void checkNew(Order order) {
-        checkValues(order, order.price, order.open, order.trigger);
+        checkValues(order, order.price, order.open, order.statedTrigger());
         requireAtMost(order.instrument.waiting.countOf(order.account) + 1, MAX_WAITING, RejectReason.TooManyStops);
         trading.checkRoom(order);
         venue.disks.check(order);
@@ -35,11 +35,13 @@ final class Stops {
 
     void replace(Order order, long price, long quantity, long trigger, boolean outcome) {
         require(!order.atMarket || price == 0, RejectReason.InvalidField);
+        require(order.distance == 0 || trigger == order.distance, RejectReason.InvalidField);
+        venue.countIf(order.distance != 0, Case.TRAILING_STOP_REPLACED);
         checkValues(order, price, quantity, trigger);
         order.instrument.waiting.remove(order);
         order.price = price;
         order.open = quantity;
-        order.trigger = trigger;
+        order.trigger = order.distance != 0 ? order.trigger : trigger;
         order.instrument.waiting.add(order);
         venue.count(Case.STOP_REPLACED);
         outputs.stopReplaced(order, outcome);
@@ -82,6 +84,10 @@ final class Stops {
         }
         RejectReason refusal = refusal(order);
         way.finish(refusal == null, cancelling);
+        if (refusal == null) {
+            venue.attachments.onRelease(order);
+            venue.countIf(order.distance != 0, Case.TRAILING_STOP_RELEASED);
+        }
         venue.countIf(refusal != null && !way.isEmpty(), Case.REFUSED_STOP_DISPLACES_NOTHING);
         venue.countIf(refusal != null && order.partner != null, Case.REFUSED_STOP_LEAVES_PARTNER);
         outputs.triggered(order, refusal);
@@ -132,8 +138,14 @@ final class Stops {
     private void checkValues(Order order, long price, long quantity, long trigger) {
         Instrument book = order.instrument;
         book.checkMultiple(trigger, book.tick, book.maxPrice, RejectReason.InvalidTriggerPrice);
-        long judged = order.atMarket ? trigger : price;
+        require(
+                order.distance == 0 || Numbers.between(order.trigger, book.tick, book.maxPrice),
+                RejectReason.InvalidTriggerPrice);
+        long judged = order.distance != 0 ? order.trigger / book.tick * book.tick : order.atMarket ? trigger : price;
         book.checkTermsButTheBand(order, judged, judged, quantity);
+        if (order.distance != 0 || !order.isArmed()) {
+            return;
+        }
         long extreme = order.queue.extreme();
         boolean reached = order.queue.reaches(extreme, trigger);
         venue.countIf(

@@ -1,5 +1,6 @@
 package meridian.reference.model;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -23,12 +24,14 @@ final class WaitingOrders {
             new TriggerQueue(TriggerSource.LastTrade, true));
 
     private final Map<Account, Integer> countsByAccount = new HashMap<>();
+    private final NavigableSet<Order> unarmed = new TreeSet<>(Order.BY_ID);
 
     final class TriggerQueue {
         private final TriggerSource source;
         private final boolean rises;
         private final NavigableSet<Order> untriggered;
         private final NavigableSet<Order> triggered;
+        private final List<Order> trailing = new ArrayList<>();
         private long furthest;
 
         private TriggerQueue(TriggerSource source, boolean rises) {
@@ -53,6 +56,33 @@ final class WaitingOrders {
             return price != 0 && (rises ? price >= trigger : price <= trigger);
         }
 
+        /** That of a new trailing stop. */
+        long firstTrigger(long distance) {
+            long peak = extreme();
+            for (Order other : trailing) {
+                peak = rises
+                        ? Math.max(peak, other.trigger - other.distance)
+                        : Math.min(peak, other.trigger + other.distance);
+            }
+            return rises ? peak + distance : peak - distance;
+        }
+
+        private void followMark(Venue venue) {
+            for (Order stop : trailing) {
+                long trigger = rises
+                        ? Math.min(stop.trigger, present() + stop.distance)
+                        : Math.max(stop.trigger, present() - stop.distance);
+                if (trigger != stop.trigger && triggered.isEmpty()) {
+                    untriggered.remove(stop);
+                    stop.trigger = trigger;
+                    untriggered.add(stop);
+                    venue.count(Case.TRAILING_STOP_MOVED);
+                } else {
+                    venue.countIf(trigger != stop.trigger, Case.PEAKS_STAND_STILL);
+                }
+            }
+        }
+
         boolean hasTriggered(Order order) {
             return triggered.contains(order);
         }
@@ -71,7 +101,7 @@ final class WaitingOrders {
     }
 
     TriggerQueue queueFor(Side side, TriggerKind kind, TriggerSource source) {
-        boolean rises = (side == Side.Buy) == (kind == TriggerKind.Stop);
+        boolean rises = (side == Side.Buy) == (kind != TriggerKind.TakeProfit);
         return queues.get((source == TriggerSource.Mark ? 0 : 2) + (rises ? 1 : 0));
     }
 
@@ -84,11 +114,27 @@ final class WaitingOrders {
     }
 
     void add(Order order) {
-        order.queue.untriggered.add(order);
+        (order.isArmed() ? order.queue.untriggered : unarmed).add(order);
+        if (order.distance != 0) {
+            order.queue.trailing.add(order);
+        }
         countsByAccount.merge(order.account, 1, Integer::sum);
     }
 
+    void arm(Order order) {
+        unarmed.remove(order);
+        TriggerQueue queue = order.queue;
+        boolean isReached = !queue.triggered.isEmpty() && queue.reaches(queue.furthest, order.trigger);
+        (isReached ? queue.triggered : queue.untriggered).add(order);
+    }
+
+    void followMark(Venue venue) {
+        queues.forEach(queue -> queue.followMark(venue));
+    }
+
     void remove(Order order) {
+        unarmed.remove(order);
+        order.queue.trailing.remove(order);
         order.queue.untriggered.remove(order);
         order.queue.triggered.remove(order);
         countsByAccount.compute(order.account, (account, count) -> count == 1 ? null : count - 1);
@@ -118,7 +164,7 @@ final class WaitingOrders {
 
     /** Null if there is none. */
     Order nextUntriggered() {
-        return first(queue -> queue.untriggered);
+        return first(queue -> queue == queues.get(1) && queue.untriggered.isEmpty() ? unarmed : queue.untriggered);
     }
 
     private Order first(Function<TriggerQueue, NavigableSet<Order>> part) {

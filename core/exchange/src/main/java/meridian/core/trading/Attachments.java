@@ -1,0 +1,178 @@
+package meridian.core.trading;
+
+import static meridian.core.store.Table.NONE;
+
+import meridian.core.state.AttachedOrders;
+import meridian.core.state.AttachedOrders.Stage;
+import meridian.core.state.Instrument;
+import meridian.core.state.Order;
+import meridian.core.state.Position;
+import meridian.core.state.Session;
+import meridian.core.state.State;
+import meridian.core.state.StopQueues;
+import meridian.core.state.Ticket;
+import meridian.core.wire.Breach;
+import meridian.core.wire.Input;
+import meridian.protocol.sbe.Attachment;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.TriggerKind;
+
+/** Attaches stops to orders and positions, arms them, and cancels them when those end. A check returns null if all is well. */
+public final class Attachments {
+    private static final int MOST_OF_A_PARENT = 4;
+    /** Every fill of the account's visits them, and a record that closes a thousand positions may cancel them all. */
+    private static final int MOST_ON_A_BOOK = 40;
+
+    private final AttachedOrders.Reviewer reviewer = this::review;
+    private final State state;
+    private final AttachedOrders attached;
+    private final Cancels cancels;
+    private final Breach breach;
+    private final Session session;
+    private final Order stop;
+    private final Position position;
+
+    /** Of the review in hand. */
+    private int work;
+
+    Attachments(State state, Cancels cancels, Breach breach) {
+        this.state = state;
+        this.attached = state.attached;
+        this.cancels = cancels;
+        this.breach = breach;
+        this.session = new Session(state.sessions);
+        this.stop = new Order(state.orders);
+        this.position = new Position(state.positions);
+    }
+
+    /** Whether the request has anything for this class to do. */
+    static boolean concern(ExtendedOrderDecoder request) {
+        return (request.attachToRaw() | request.attachedStops()) != 0 || request.triggerKind() == TriggerKind.Trailing;
+    }
+
+    static boolean areValid(Instrument book, ExtendedOrderDecoder request) {
+        boolean reduceOnly = request.reduceOnly() == Flag.Yes;
+        TriggerKind kind = request.triggerKind();
+        return Input.isValid(request.attachTo(), Attachment.SBE_UNKNOWN)
+                && (request.attachTo() == Attachment.None || (reduceOnly && kind != TriggerKind.None))
+                && (request.attachTo() != Attachment.Order || kind != TriggerKind.Trailing)
+                && request.attachedStops() <= MOST_OF_A_PARENT
+                && (request.attachedStops() == 0 || (book.isPerpetual() && !reduceOnly));
+    }
+
+    RejectReason check(Ticket sender, Instrument book, ExtendedOrderDecoder request) {
+        int account = sender.account.id();
+        int firstUnclaimed = attached.firstUnclaimed(account, sender.session.id());
+        RejectReason refusal = null;
+        int more = 0;
+        if (request.attachTo() == Attachment.Position) {
+            more = 1;
+            boolean opposes = position.find(account, book.id()).opposite(book.side(request.side())) > 0;
+            refusal = opposes ? null : breach.of(RejectReason.WouldNotReduce, 0, request.quantity());
+        } else if (request.attachTo() == Attachment.Order) {
+            refusal = checkCount(attached.countFrom(firstUnclaimed) + 1, MOST_OF_A_PARENT);
+        } else if (request.attachedStops() > 0) {
+            more = request.attachedStops() + 1;
+            refusal = checkStops(firstUnclaimed, book, request);
+        }
+        if (refusal == null && more > 0) {
+            refusal = checkCount(attached.countFrom(attached.first(account, book.id())) + more, MOST_ON_A_BOOK);
+        }
+        int rows = rows()
+                + ((request.attachToRaw() | request.attachedStops()) != 0 ? 1 : 0)
+                + (request.triggerKind() == TriggerKind.Trailing ? 1 : 0);
+        return refusal != null || state.safeguardRows.attached.fits(rows) ? refusal : RejectReason.VenueFull;
+    }
+
+    /** For an order that has passed all its checks, and is attached by now if it is a stop. */
+    void accept(Order order, ExtendedOrderDecoder request) {
+        if (request.attachedStops() > 0) {
+            attached.addParent(order);
+        }
+        state.safeguardRows.attached.raiseTo(rows());
+    }
+
+    /** For a request or a login. So a refusal leaves no stop behind, and no order claims those of a program that has gone. */
+    public void afterRecordOf(int sessionId) {
+        int first = session.find(sessionId) ? attached.firstUnclaimed(session.account(), sessionId) : NONE;
+        int added = first == NONE ? NONE : attached.find(state.venue.sequence());
+        if (first != NONE && (added == NONE || attached.stage(added) != Stage.UNCLAIMED)) {
+            for (int row = first, next; row != NONE; row = next) {
+                next = attached.next(row);
+                cancels.cancel(attached.orderRow(row), CancelReason.ParentEnded);
+            }
+        }
+    }
+
+    /** For a stop that has passed the checks of its release. */
+    void onRelease(Order released) {
+        // One that is not reduce-only can only be a parent, and stays that.
+        if (released.has(attached) && released.isReduceOnly()) {
+            int parent = attached.parentOf(attached.of(released));
+            attached.remove(released);
+            if (parent != NONE) {
+                cancels.cancel(attached.orderRow(parent), CancelReason.PairedOrder);
+            }
+        }
+    }
+
+    /** Returns its work. */
+    int review() {
+        work = 0;
+        if (attached.needsReview()) {
+            attached.review(reviewer);
+        }
+        return work;
+    }
+
+    private void review(int account, int book) {
+        boolean hasArmed = false;
+        for (int row = attached.first(account, book), next; row != NONE; row = next) {
+            next = attached.next(row);
+            Stage stage = attached.stage(row);
+            if (stage == Stage.DUE) {
+                attached.setStage(row, Stage.ARMED);
+                state.stops.arm(stop.moveTo(attached.orderRow(row)));
+                hasArmed = true;
+                work++;
+            } else if (stage == Stage.ENDED || (stage == Stage.DORMANT && attached.parentOf(row) == NONE)) {
+                cancels.cancel(
+                        attached.orderRow(row),
+                        stage == Stage.ENDED ? CancelReason.PositionClosed : CancelReason.ParentEnded);
+                work++;
+            }
+        }
+        if (hasArmed) {
+            state.stopQueues.lookAt(state.instruments.listed(book));
+        }
+    }
+
+    private RejectReason checkStops(int first, Instrument book, ExtendedOrderDecoder parent) {
+        if (attached.countFrom(first) != parent.attachedStops()) {
+            return RejectReason.UnknownOrder;
+        }
+        boolean hasTrigger = parent.triggerKind() != TriggerKind.None && parent.triggerKind() != TriggerKind.Trailing;
+        long price = parent.price() != 0 ? parent.price() : hasTrigger ? parent.triggerPrice() : book.referencePrice();
+        for (int row = first; row != NONE; row = attached.next(row)) {
+            stop.moveTo(attached.orderRow(row));
+            if (stop.instrument() != book.id() || stop.side() == parent.side()) {
+                return RejectReason.InvalidField;
+            }
+            if (StopQueues.reaches(state.stops.queue(stop), price, state.stops.trigger(stop))) {
+                return breach.of(RejectReason.WouldTrigger, price, state.stops.trigger(stop));
+            }
+        }
+        return null;
+    }
+
+    private RejectReason checkCount(int count, int most) {
+        return count <= most ? null : breach.of(RejectReason.TooManyStops, most, count);
+    }
+
+    private int rows() {
+        return attached.count() + state.stops.trailing();
+    }
+}

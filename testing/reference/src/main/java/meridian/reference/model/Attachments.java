@@ -1,0 +1,183 @@
+package meridian.reference.model;
+
+import static meridian.reference.model.Rejection.require;
+import static meridian.reference.model.Rejection.requireAtMost;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import meridian.protocol.sbe.Attachment;
+import meridian.protocol.sbe.CancelReason;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.Side;
+
+/** Section 12, "Attached stops". */
+final class Attachments {
+    enum Stage {
+        UNCLAIMED,
+        DORMANT,
+        DUE,
+        ARMED,
+        PARENT,
+        OPENED_PARENT,
+        ENDED
+    }
+
+    private final Venue venue;
+    /** The positions on which something has happened to an attached order since the last review. */
+    private final NavigableSet<Position> changed = new TreeSet<>(Comparator.<Position>comparingInt(Position::accountId)
+            .thenComparingInt(position -> position.instrument.id));
+
+    private BiConsumer<Order, CancelReason> cancel;
+    /** Unclaimed stops, attached orders and trailing stops. */
+    private int rows;
+
+    Attachments(Venue venue) {
+        this.venue = venue;
+    }
+
+    void cancelWith(Cancelling cancelling) {
+        cancel = cancelling::cancel;
+    }
+
+    void check(Order order, ExtendedOrderDecoder request) {
+        List<Order> unclaimed = order.session.unclaimed;
+        int more = 0;
+        if (request.attachTo() == Attachment.Position) {
+            require(order.position.opposite(order.side) > 0, RejectReason.WouldNotReduce, 0, order.open);
+            order.attachment = Stage.ARMED;
+            more = 1;
+        } else if (request.attachTo() == Attachment.Order) {
+            requireAtMost(unclaimed.size() + 1, 4, RejectReason.TooManyStops);
+            order.attachment = Stage.UNCLAIMED;
+        } else if (request.attachedStops() > 0) {
+            venue.check(
+                    unclaimed.size() == request.attachedStops(), RejectReason.UnknownOrder, Case.PARENT_LACKS_A_STOP);
+            long price = order.price != 0
+                    ? order.price
+                    : order.waits() && order.distance == 0 ? order.trigger : order.instrument.mark();
+            for (Order stop : unclaimed) {
+                require(stop.instrument == order.instrument && stop.side != order.side, RejectReason.InvalidField);
+                require(!stop.queue.reaches(price, stop.trigger), RejectReason.WouldTrigger, price, stop.trigger);
+            }
+            order.attachment = Stage.PARENT;
+            more = unclaimed.size() + 1;
+        }
+        if (more > 0) {
+            requireAtMost(order.position.attached.size() + more, 40, RejectReason.TooManyStops);
+        }
+        venue.memory.checkExtra(mostRows(rows + rowsOf(order)));
+    }
+
+    /** For any order that has just become open. */
+    void add(Order order) {
+        if (rowsOf(order) > 0) {
+            rows += rowsOf(order);
+            venue.memory.apply(mostRows(rows));
+        }
+        if (order.attachment == Stage.PARENT) {
+            for (Order stop : order.session.unclaimed) {
+                stop.parent = order;
+                stop.attachment = Stage.DORMANT;
+                order.position.attached.add(stop);
+            }
+            order.session.unclaimed.clear();
+        }
+        if (order.attachment != null) {
+            (order.attachment == Stage.UNCLAIMED ? order.session.unclaimed : order.position.attached).add(order);
+        }
+    }
+
+    void onNoLongerWaiting(Order stop) {
+        rows -= stop.distance != 0 ? 1 : 0;
+    }
+
+    /** For any order that has ended, and an attached stop that is released. */
+    void remove(Order order) {
+        if (order.attachment != null) {
+            rows--;
+            order.session.unclaimed.remove(order);
+            order.position.attached.remove(order);
+            changed.add(order.position);
+            order.attachment = null;
+        }
+    }
+
+    void onRelease(Order stop) {
+        if (stop.attachment == Stage.ARMED) {
+            venue.count(Case.ATTACHED_STOP_RELEASED);
+            remove(stop);
+            if (stop.parent != null && stop.parent.open > 0) {
+                venue.count(Case.PARENT_CANCELLED_BY_ITS_STOP);
+                cancel.accept(stop.parent, CancelReason.PairedOrder);
+            }
+        }
+    }
+
+    void afterRequest(Session session) {
+        List<Order> unclaimed = session.unclaimed;
+        if (!unclaimed.isEmpty() && unclaimed.get(unclaimed.size() - 1).id != venue.sequence) {
+            venue.count(Case.UNCLAIMED_STOPS_CANCELLED);
+            List.copyOf(unclaimed).forEach(stop -> cancel.accept(stop, CancelReason.ParentEnded));
+        }
+    }
+
+    void onFill(Order order) {
+        Position position = order.position;
+        boolean opens = order.attachment == Stage.PARENT && position.opposite(Numbers.opposite(order.side)) > 0;
+        venue.countIf(order.attachment == Stage.PARENT && !opens, Case.PARENT_ONLY_CLOSES_SO_FAR);
+        for (Order each : position.attached) {
+            Side closing = each.reduceOnly ? each.side : Numbers.opposite(each.side);
+            if (opens && (each == order || each.parent == order)) {
+                each.attachment = each == order ? Stage.OPENED_PARENT : Stage.DUE;
+            } else if (each.attachment != Stage.DORMANT
+                    && each.attachment != Stage.PARENT
+                    && position.opposite(closing) == 0) {
+                each.attachment = Stage.ENDED;
+            }
+            changed.add(position);
+        }
+    }
+
+    /** Returns its work. */
+    int review() {
+        int work = 0;
+        while (!changed.isEmpty()) {
+            Position position = changed.pollFirst();
+            boolean hasArmed = false;
+            for (Order order : position.attached.stream().sorted(Order.BY_ID).toList()) {
+                if (order.attachment == Stage.ENDED) {
+                    venue.count(order.reduceOnly ? Case.STOP_ENDS_WITH_POSITION : Case.PARENT_ENDS_WITH_POSITION);
+                    cancel.accept(order, CancelReason.PositionClosed);
+                } else if (order.attachment == Stage.DORMANT && order.parent.open == 0) {
+                    venue.count(Case.STOP_ENDS_WITH_PARENT);
+                    cancel.accept(order, CancelReason.ParentEnded);
+                } else if (order.attachment == Stage.DUE) {
+                    venue.count(Case.STOP_ARMED);
+                    order.attachment = Stage.ARMED;
+                    order.instrument.waiting.arm(order);
+                    hasArmed = true;
+                } else {
+                    continue;
+                }
+                work++;
+            }
+            if (hasArmed) {
+                venue.lookAtSources(position.instrument);
+            }
+        }
+        return work;
+    }
+
+    private static int rowsOf(Order order) {
+        return (order.attachment != null ? 1 : 0) + (order.distance != 0 ? 1 : 0);
+    }
+
+    private static Consumer<Memory.Counts> mostRows(int rows) {
+        return counts -> counts.mostAttached = Math.max(counts.mostAttached, rows);
+    }
+}
