@@ -10,14 +10,14 @@ import org.agrona.concurrent.UnsafeBuffer;
  * so there is no need to wait for one before making the next that depends on it.
  */
 public final class OperatorClient extends OperatorRequests implements AutoCloseable {
-    private final SessionThread session;
+    private final SessionCalls session;
 
-    private OperatorClient(SessionThread session) {
+    private OperatorClient(SessionCalls session) {
         this.session = session;
     }
 
     public static OperatorClient connect(SessionConfig config, Duration timeout) {
-        return new OperatorClient(new SessionThread(config, timeout, response -> {}));
+        return new OperatorClient(new SessionCalls(config, timeout, response -> {}));
     }
 
     @Override
@@ -28,7 +28,7 @@ public final class OperatorClient extends OperatorRequests implements AutoClosea
     /** Logs out at once. Requests without an outcome fail with {@link SessionException}. */
     @Override
     public void close() {
-        session.close();
+        session.logOut();
     }
 
     @Override

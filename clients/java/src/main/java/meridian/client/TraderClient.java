@@ -26,9 +26,9 @@ import meridian.protocol.sbe.SetProtectionEncoder;
  * SessionException}. Futures and the listener are called on the client's own thread, which they must not block.
  */
 public final class TraderClient implements AutoCloseable {
-    private final SessionThread session;
+    private final SessionCalls session;
 
-    private TraderClient(SessionThread session) {
+    private TraderClient(SessionCalls session) {
         this.session = session;
     }
 
@@ -38,7 +38,13 @@ public final class TraderClient implements AutoCloseable {
 
     /** @param listener gets every response, fills included, once and in order; if it throws, the session ends */
     public static TraderClient connect(SessionConfig config, Duration timeout, Consumer<Response> listener) {
-        return new TraderClient(new SessionThread(config, timeout, listener));
+        return new TraderClient(new SessionCalls(config, timeout, listener));
+    }
+
+    /** The same on the group's thread, over connections that it shares with the group's other sessions. */
+    public static TraderClient connect(
+            SessionGroup group, SessionConfig config, Duration timeout, Consumer<Response> listener) {
+        return new TraderClient(new SessionCalls(group, false, config, timeout, listener));
     }
 
     public int accountId() {
@@ -215,6 +221,6 @@ public final class TraderClient implements AutoCloseable {
     /** Logs out at once. Requests without an outcome fail with {@link SessionException}. */
     @Override
     public void close() {
-        session.close();
+        session.logOut();
     }
 }

@@ -18,7 +18,7 @@ final class GatewayChoice {
 
     private final ClientNetwork network;
     private final int sessionId;
-    private final boolean keepsAStandby;
+    private final boolean hasAChoice;
     private final Function<InetSocketAddress, GatewayConnection> dial;
     private final SilentMoves silentMoves = new SilentMoves();
     private final ServerRota rota;
@@ -43,7 +43,7 @@ final class GatewayChoice {
         this.network = network;
         this.dial = dial;
         sessionId = config.sessionId();
-        keepsAStandby = network.isEncrypted() && config.gateways().size() > 1;
+        hasAChoice = config.gateways().size() > 1;
         rota = new ServerRota(config.gateways(), sessionId);
         standby = new Standby(rota, dial, sessionId);
         rebalancing = new Rebalancing(rota, dial, sessionId);
@@ -75,8 +75,10 @@ final class GatewayChoice {
     void review(GatewayConnection home, boolean ready, boolean paused, long nowNanos) {
         if (overdueNanos(home, nowNanos) <= 0 && !home.saysToAskOthers() && !home.seemsOutOfReach()) {
             dismissScouts();
-            if (ready && keepsAStandby) {
+            if (ready && keepsAStandby()) {
                 standby.poll(home, network, nowNanos);
+            } else if (ready) {
+                dismissStandby();
             }
             if (ready && !paused) {
                 rebalancing.poll(home, network, nowNanos);
@@ -91,6 +93,11 @@ final class GatewayChoice {
         if (!moveIfBetter(home, nowNanos)) {
             scouts.poll(nowNanos);
         }
+    }
+
+    /** This can change, since a network that shares its connections may find a gateway that does not. */
+    private boolean keepsAStandby() {
+        return hasAChoice && network.isEncrypted();
     }
 
     private List<InetSocketAddress> likeliestFirst(GatewayConnection home) {
@@ -186,6 +193,10 @@ final class GatewayChoice {
         closed = true;
         dismissScouts();
         rebalancing.dismiss();
+        dismissStandby();
+    }
+
+    private void dismissStandby() {
         GatewayConnection spare = standby.take();
         if (spare != null) {
             spare.logOut();
@@ -194,7 +205,7 @@ final class GatewayChoice {
 
     private void dismissScouts() {
         if (scouts != null) {
-            if (keepsAStandby) {
+            if (keepsAStandby()) {
                 standby.keep(scouts.takeBest());
             }
             scouts.dismissAll();

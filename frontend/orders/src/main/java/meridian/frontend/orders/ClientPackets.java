@@ -35,8 +35,12 @@ final class ClientPackets implements LinkHandler {
 
     @Override
     public void onOpen(Link link) {
-        if (listening) {
+        SharedConnection shared = SharedConnection.of(link);
+        if (shared == null ? listening : shared.takesChannels()) {
             link.attach(connections.add(link));
+            if (shared != null) {
+                shared.onChannelOpened();
+            }
         } else {
             link.close();
         }
@@ -44,7 +48,10 @@ final class ClientPackets implements LinkHandler {
 
     @Override
     public void onFrame(Link link, DirectBuffer packet, int offset, int length) {
-        Connection connection = (Connection) link.attachment();
+        if (!(link.attachment() instanceof Connection connection)) {
+            ((SharedConnection) link.attachment()).onFrame(packet, offset, length);
+            return;
+        }
         connection.onHeard();
         try {
             switch (length == 0 ? 0 : packet.getByte(offset)) {
@@ -77,6 +84,10 @@ final class ClientPackets implements LinkHandler {
 
     private void onDebug(Connection connection, DirectBuffer packet, int offset, int length)
             throws MalformedPacketException {
+        if (connection.isUntouched() && !connection.isShared() && asksToShare(packet, offset, length)) {
+            share(connection);
+            return;
+        }
         onChatter(connection, length);
         if (length > LONGEST_QUESTION || !connection.loginRequested()) {
             return;
@@ -88,6 +99,21 @@ final class ClientPackets implements LinkHandler {
             connection.limitSilence(notice.number());
         } else if (notice.code() == Code.MAY_MOVE && connection.accepted() && connection.session() != null) {
             connection.session().onAskedWhetherItMayMove();
+        }
+    }
+
+    private static boolean asksToShare(DirectBuffer packet, int offset, int length) {
+        return length <= LONGEST_QUESTION
+                && Notice.decode(packet, offset, length).code() == Code.SHARE;
+    }
+
+    /** After a stall, what follows the question may be logins that have been given up. */
+    private void share(Connection connection) {
+        if (listening && !connections.areCatchingUp()) {
+            connection.giveUpLink();
+            connections.shared().begin(connection.link(), this);
+        } else {
+            connection.close(Code.TRY_AGAIN, 0, "this front end takes nobody just now");
         }
     }
 
@@ -137,6 +163,8 @@ final class ClientPackets implements LinkHandler {
     public void onClose(Link link, String reason) {
         if (link.attachment() instanceof Connection connection) {
             connection.onClosedByClient();
+        } else if (link.attachment() instanceof SharedConnection shared) {
+            shared.onClose(reason);
         }
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import meridian.platform.net.Link;
 import meridian.platform.net.Newcomers;
+import meridian.platform.net.shared.SharedChannel;
 import meridian.protocol.Envelope;
 import meridian.protocol.soup.LoginAccepted;
 import meridian.protocol.soup.Notice;
@@ -15,7 +16,7 @@ import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
-/** One client's SoupBinTCP socket: what is written to it, its heartbeats and timeouts, and how it ends. */
+/** One client's SoupBinTCP socket, or its channel of a shared one: what is written to it, its heartbeats and timeouts, and how it ends. */
 final class Connection extends Client {
     /** Beyond this, responses are left in the replica's history instead of being queued. */
     private static final int FULL_BYTES = 128 << 10;
@@ -36,6 +37,9 @@ final class Connection extends Client {
 
     private final Link link;
     private final Connections connections;
+    /** Null if it has the socket to itself. */
+    private final SharedConnection shared;
+
     private final Object source;
     private final long openedNanos;
 
@@ -82,6 +86,7 @@ final class Connection extends Client {
     Connection(Link link, Connections connections) {
         this.link = link;
         this.connections = connections;
+        shared = SharedConnection.of(link);
         source = Newcomers.source(link.remoteAddress().getAddress());
         openedNanos = connections.nowNanos();
         heardNanos = sentNanos = reassuredNanos = roomNanos = chatterSinceNanos = openedNanos;
@@ -89,6 +94,25 @@ final class Connection extends Client {
 
     Link link() {
         return link;
+    }
+
+    boolean isShared() {
+        return shared != null;
+    }
+
+    /** Whether somebody who has logged in has a place for its socket already. */
+    boolean hasCompany() {
+        return shared != null && shared.hasLogins();
+    }
+
+    /** Neighbouring connections have neighbouring numbers. */
+    long ordinal() {
+        return link.remoteAddress().getPort() + (link instanceof SharedChannel channel ? channel.number() : 0);
+    }
+
+    /** Whether it has yet to send or be sent anything. */
+    boolean isUntouched() {
+        return !loginRequested && toldScout == null;
     }
 
     @Override
@@ -199,12 +223,20 @@ final class Connection extends Client {
     @Override
     void onLoginSequenced(LiveSession started) {
         session = started;
-        connections.onLoginSequenced(this);
+        onLoggedIn();
     }
 
     void onFollowing(Runnable onClose) {
         endFollowing = onClose;
+        onLoggedIn();
+    }
+
+    private void onLoggedIn() {
         connections.onLoginSequenced(this);
+        if (!closed && link instanceof SharedChannel channel) {
+            channel.expectTraffic();
+            shared.onLoggedIn(session == null);
+        }
     }
 
     @Override
@@ -423,10 +455,19 @@ final class Connection extends Client {
         close();
     }
 
+    /** Its socket goes on as a {@link SharedConnection}. */
+    void giveUpLink() {
+        closed = true;
+        connections.onClosed(this);
+    }
+
     void close() {
         if (!closed) {
             closed = true;
             connections.onClosed(this);
+            if (shared != null) {
+                shared.onChannelClosed(session != null, endFollowing != null);
+            }
             link.close();
             if (session != null) {
                 session.end();

@@ -57,6 +57,7 @@ final class Connections {
     private final DeskStatus status;
     private final Supplier<Notice> adviceToScouts;
     private final List<Notice> zone;
+    private final SharedConnections shared;
     private final ArrayList<Connection> all = new ArrayList<>();
     private final Queue<Connection> unflushed = new ArrayDeque<>();
 
@@ -96,6 +97,11 @@ final class Connections {
         this.status = status;
         this.nowNanos = nowNanos;
         roundNanos = newsNanos = nowNanos;
+        shared = new SharedConnections(nowNanos);
+    }
+
+    SharedConnections shared() {
+        return shared;
     }
 
     /** As of the start of this cycle, which is close enough for heartbeats and saves a reading for each message. */
@@ -127,7 +133,7 @@ final class Connections {
     }
 
     int freePlaces() {
-        return (int) maxConnections - (all.size() - closed);
+        return (int) maxConnections - (all.size() - closed) + shared.placesSavedByChannels();
     }
 
     /** Empty if the cluster file names none. */

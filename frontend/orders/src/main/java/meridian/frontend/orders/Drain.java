@@ -88,6 +88,6 @@ final class Drain {
 
     /** Multiplying by the golden ratio spreads any run of ports evenly. */
     private static long turnNanos(Connection connection, long roundNanos) {
-        return (long) (connection.link().remoteAddress().getPort() * 0.6180339887 % 1 * roundNanos);
+        return (long) (connection.ordinal() * 0.6180339887 % 1 * roundNanos);
     }
 }

@@ -28,12 +28,14 @@ final class Followers {
     private final long most;
     private final Int2IntCounterMap byAccount = new Int2IntCounterMap(0);
     private final Queue<Follower> resting = new ArrayDeque<>();
-    private int size;
+    /** In channels' shares of a place. */
+    private long size;
+
     private long nowNanos;
 
     Followers(ReplicaPair replicas, long placesOfDesk) {
         this.replicas = replicas;
-        most = placesOfDesk / PLACES_ONE_IN;
+        most = placesOfDesk / PLACES_ONE_IN * SharedConnections.CHANNELS_PER_PLACE;
     }
 
     /** For a login whose password has been checked. */
@@ -43,10 +45,11 @@ final class Followers {
         } else if (size >= most || byAccount.get(verdict.accountId()) >= MOST_OF_AN_ACCOUNT) {
             connection.close(Code.TRY_AGAIN, 0, "this front end has no place for another follower of this account");
         } else if (!connection.isClosed()) {
-            size++;
+            int weight = connection.hasCompany() ? 1 : SharedConnections.CHANNELS_PER_PLACE;
+            size += weight;
             byAccount.incrementAndGet(verdict.accountId());
             connection.onFollowing(() -> {
-                size--;
+                size -= weight;
                 byAccount.decrementAndGet(verdict.accountId());
             });
             new Follower(connection, claim).ask();

@@ -134,15 +134,17 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         if (stalled) {
             refuseStaleLogins();
         }
+        int work = connections.shared().poll(nowNanos);
         intake.poll(nowNanos); // First, so that requests just read do not wait for this cycle's writes.
         sessions.poll(nowNanos);
-        int work = sessions.logins().poll(nowNanos, health);
+        work += sessions.logins().poll(nowNanos, health);
         if (nowNanos - steppedNanos >= Connections.STEP_NANOS) {
             steppedNanos = nowNanos;
             step(nowNanos);
         }
         replicas.poll(nowNanos);
-        return connections.flush(node.clock()) ? work + 1 : work;
+        work += connections.flush(node.clock()) ? 1 : 0;
+        return connections.shared().flush() ? work + 1 : work;
     }
 
     @Override
@@ -199,7 +201,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         }
         connections.step(visitor);
         intake.timer().publishEachSecond(nowNanos);
-        status.publishFreePlaces(Math.max(0, maxConnections - sessions.size()));
+        status.publishFreePlaces(Math.max(0, maxConnections - placesOfSessions()));
         status.publish(sessions.size(), connections.size(), intake, whyNotReady());
         if (draining != null && connections.size() == 0 && intake.allCommitted()) {
             draining.finished().complete(null);
@@ -214,7 +216,11 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
 
     /** Without files to spare, a front end could reach neither a new leader nor its operators. Strangers make way, and so do not count. */
     private boolean isFull() {
-        return sessions.size() >= maxConnections;
+        return placesOfSessions() >= maxConnections;
+    }
+
+    private int placesOfSessions() {
+        return sessions.size() - connections.shared().placesSavedBySessions();
     }
 
     /** Trouble that is everybody's is no reason to move: that would only add logins to it, and cancel some clients' orders. */
@@ -299,15 +305,18 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
      * Logins that waited through a freeze may have been given up, and would evict the same clients' newer ones elsewhere.
      * Closing the listener also resets those that are still in the kernel's backlog. Under TLS those cannot have sent one,
      * and handshakes may be what held this thread up, so they and the scouts are spared, and logins refused until all has been read.
+     * A shared connection may have any amount to be read, so it takes no further login.
      */
     private void refuseStaleLogins() {
         if (connections.areEncrypted()) {
             connections.onStall();
+            connections.shared().takeNoMoreChannels();
         } else {
             stopListening();
         }
         connections.forEach(connection -> {
-            if (connection.session() == null && (connection.loginRequested() || !connections.areEncrypted())) {
+            boolean isSpared = connections.areEncrypted() && !connection.loginRequested() && !connection.isShared();
+            if (connection.session() == null && !isSpared) {
                 connection.close(Code.TRY_AGAIN, 0, "this front end was held up");
             }
         });
@@ -322,6 +331,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
     private void stopListening() {
         if (listener != null) {
             packets.refuseNewLinks();
+            connections.shared().takeNoMoreChannels();
             CloseHelper.close(listener);
             listener = null;
             unlistenedNanos = connections.nowNanos();

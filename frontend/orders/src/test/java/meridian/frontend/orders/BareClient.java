@@ -40,6 +40,14 @@ final class BareClient implements LinkHandler {
         heardNanos = venue.nanoTime();
     }
 
+    /** On a channel of the broker's. */
+    BareClient(SteppedVenue venue, int frontEnd, Broker broker) {
+        this.venue = venue;
+        link = broker.network.connect(venue.frontEnd(frontEnd).address(), Wire.SOUP, this);
+        heardNanos = venue.nanoTime();
+        venue.runMillis(3);
+    }
+
     BareClient(SteppedVenue venue, int frontEnd) {
         this(venue, frontEnd, "10.0.0.1");
     }

@@ -64,6 +64,15 @@ final class LibraryClient implements SessionListener, Clock {
         });
     }
 
+    /** One of a broker's, which share its connections. */
+    LibraryClient(SteppedVenue venue, int sessionId, String password, Broker broker) {
+        this.venue = venue;
+        host = broker.host;
+        uplink = broker.uplink;
+        session = new Session(broker.network, this, new SessionConfig(broker.frontEnds, sessionId, password), this);
+        venue.stepAlso(nowNanos -> session.doWork(nanoTime()));
+    }
+
     static long longestWaitMillis(List<LibraryClient> clients) {
         return clients.stream()
                 .mapToLong(client -> client.longestWaitMillis)

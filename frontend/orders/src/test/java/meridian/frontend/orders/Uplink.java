@@ -12,6 +12,7 @@ import meridian.platform.net.ClientNetwork;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Wire;
+import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -19,6 +20,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Uplink implements ClientNetwork {
     long handshakeMillis;
     int dials;
+    /** Each connection then sends a heartbeat before anything else. */
+    boolean beginsAsAScout;
+
     private final LongSupplier narrowLink;
 
     private record Handshake(long dueNanos, Link link, LinkHandler handler) {}
@@ -46,12 +50,15 @@ final class Uplink implements ClientNetwork {
     @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
         dials++;
-        if (handshakeMillis == 0 && narrowLink == null) {
+        if (handshakeMillis == 0 && narrowLink == null && !beginsAsAScout) {
             return sockets.connect(address, wire, handler);
         }
         return sockets.connect(address, wire, new LinkHandler() {
             @Override
             public void onOpen(Link link) {
+                if (beginsAsAScout) {
+                    link.send(Soup.packet(Soup.CLIENT_HEARTBEAT), 0, 1);
+                }
                 long dueNanos = clock.nanoTime() + TimeUnit.MILLISECONDS.toNanos(handshakeMillis);
                 handshakes.add(new Handshake(dueNanos, link, handler));
             }

@@ -63,6 +63,8 @@ public record Notice(Code code, long number, String text) {
         HEARTBEAT,
         /** From a client: after so many milliseconds of its silence it is to be taken for dead. */
         PATIENCE,
+        /** From a client, as its first packet: the connection is to carry many sessions. */
+        SHARE,
 
         // The connection is closed after each of the rest.
 

@@ -42,6 +42,7 @@ abstract class FramedLink extends BatchingLink {
     /** Null unless it is a SoupBinTCP client's link. */
     private final ReadAhead readAhead;
 
+    private int clients = 1;
     private int unreadAtPauseBytes;
     private ByteBuf unread;
     private boolean unreadIsLent;
@@ -116,9 +117,14 @@ abstract class FramedLink extends BatchingLink {
         return isHandshaking() && network.handshakes().hasMovedUp(this, System.nanoTime() - nanos);
     }
 
+    @Override
+    public final void readAsMuchAs(int count) {
+        clients = Math.max(1, Math.min(count, Buffers.LARGEST_READ_BYTES / LARGEST_READ_FROM_TLS_CLIENTS));
+    }
+
     final int largestReadBytes() {
         return tls != null && accepted && wire != Wire.PEER
-                ? LARGEST_READ_FROM_TLS_CLIENTS
+                ? clients * LARGEST_READ_FROM_TLS_CLIENTS
                 : Buffers.LARGEST_READ_BYTES;
     }
 

@@ -34,6 +34,9 @@ public interface Link {
     /** While paused no frame is delivered, not even one already read, and TCP holds the peer back. */
     void pauseReading(boolean paused);
 
+    /** A poll then reads as much of it as of so many clients' links, within the bound for one link. */
+    default void readAsMuchAs(int clients) {}
+
     /** About how many bytes have arrived and wait to be delivered. It costs a system call or two. */
     long unreadBytes();
 

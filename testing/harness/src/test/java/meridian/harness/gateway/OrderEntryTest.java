@@ -4,6 +4,7 @@ import static meridian.operator.venue.ExampleVenue.ALICE;
 import static meridian.operator.venue.ExampleVenue.BOB;
 import static meridian.operator.venue.ExampleVenue.MARKET_MAKER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -23,6 +24,7 @@ import meridian.client.Order;
 import meridian.client.RejectedException;
 import meridian.client.Response;
 import meridian.client.SessionConfig;
+import meridian.client.SessionGroup;
 import meridian.client.TraderClient;
 import meridian.client.example.FirstTrade;
 import meridian.operator.cluster.Await;
@@ -167,6 +169,32 @@ class OrderEntryTest {
         assertThat(venue.query(risk -> risk.atLeast(newest).account(MARKET_MAKER))
                         .openOrders())
                 .isEqualTo(openBefore + accepted);
+    }
+
+    @Test
+    void theSessionsOfAGroupEndOneByOne() {
+        Order bid = Order.limit(BITCOIN, Side.Buy, BELOW_THE_BID, HUNDREDTH);
+        SessionConfig alices = new SessionConfig(List.of(gateway(0)), ALICE, password(ALICE));
+        SessionConfig bobs = new SessionConfig(List.of(gateway(0)), BOB, password(BOB));
+        List<Response> heardByBob = new CopyOnWriteArrayList<>();
+        TraderClient bob;
+        try (SessionGroup group = new SessionGroup()) {
+            bob = TraderClient.connect(group, bobs, PATIENCE, heardByBob::add);
+            TraderClient.connect(group, alices, PATIENCE, response -> {}).close();
+            TraderClient alice = TraderClient.connect(group, alices, PATIENCE, response -> {
+                if (response.clientOrderId() != 0) {
+                    throw new IllegalStateException("the disk is full");
+                }
+            });
+
+            assertThatThrownBy(alice.massCancel(BITCOIN)::join).hasMessageContaining("the disk is full");
+            bob.cancel(bob.place(bid).join().orderRef()).join();
+            assertThat(heardByBob)
+                    .filteredOn(Response.LoggedIn.class::isInstance)
+                    .hasSize(1);
+        }
+
+        assertThatThrownBy(bob.place(bid)::join).hasMessageContaining("was closed");
     }
 
     @Test

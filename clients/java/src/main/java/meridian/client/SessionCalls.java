@@ -10,13 +10,14 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
+import meridian.client.shared.Timetable;
 import meridian.platform.Clock;
-import meridian.platform.net.ClientNetwork;
+import meridian.platform.Duty;
 import meridian.platform.net.InsecureConnectionException;
-import meridian.platform.net.NettyClientNetwork;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.IndexPriceDecoder;
 import meridian.protocol.sbe.MassQuoteEncoder;
@@ -27,9 +28,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs one {@link Session} on a thread of its own, and gives other threads a future for each request. */
-final class SessionThread implements SessionListener, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(SessionThread.class);
+/** Runs one {@link Session} on its group's thread, and gives other threads a future for each request. */
+final class SessionCalls implements SessionListener, Duty {
+    private static final Logger LOG = LoggerFactory.getLogger(SessionCalls.class);
     private static final int MAX_OUTSTANDING = 65_536;
     private static final int MAX_ENCODED_BYTES = Envelope.HEADER_BYTES + MassQuoteEncoder.BLOCK_LENGTH;
     private static final int REQUESTS_PER_CYCLE = 1_024;
@@ -48,8 +49,10 @@ final class SessionThread implements SessionListener, AutoCloseable {
 
     private final SessionConfig config;
     private final Consumer<Response> responses;
-    private final ClientNetwork network;
-    private final Thread thread;
+    private final SessionGroup group;
+    private final boolean ownsGroup;
+    private final AtomicBoolean turnIsAsked = new AtomicBoolean();
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private final Semaphore room = new Semaphore(MAX_OUTSTANDING);
     private final Queue<Call> unsent = new ConcurrentLinkedQueue<>();
     private final Queue<Call> unanswered = new ArrayDeque<>();
@@ -63,18 +66,43 @@ final class SessionThread implements SessionListener, AutoCloseable {
     private volatile String trouble = "no gateway has answered";
     private volatile int accountId;
     private boolean historyLost;
+    private boolean listenerHasThrown;
 
-    SessionThread(SessionConfig config, Duration loginTimeout, Consumer<Response> responses) {
+    // Null until the group's thread has begun it.
+    private Session session;
+    private Timetable.Entry entry;
+
+    /** With a thread and connections of its own. */
+    SessionCalls(SessionConfig config, Duration loginTimeout, Consumer<Response> responses) {
+        this(
+                new SessionGroup(
+                        "meridian-session-" + config.sessionId(),
+                        config.network().get()),
+                true,
+                config,
+                loginTimeout,
+                responses);
+    }
+
+    SessionCalls(
+            SessionGroup group,
+            boolean ownsGroup,
+            SessionConfig config,
+            Duration loginTimeout,
+            Consumer<Response> responses) {
+        if (group.isItsThread()) {
+            throw new IllegalStateException("a callback cannot wait for a login on its own thread");
+        }
+        this.group = group;
+        this.ownsGroup = ownsGroup;
         this.config = config;
         this.responses = responses;
-        network = config.network().get();
-        thread = NettyClientNetwork.newPollingThread("meridian-session-" + config.sessionId(), this::run);
-        thread.setDaemon(true);
-        thread.start();
+        group.join(this);
+        group.loop().execute(this::begin);
         try {
             await(loggedIn, loginTimeout, "could not log in");
         } catch (SessionException e) {
-            close();
+            logOut();
             throw e;
         }
     }
@@ -90,7 +118,7 @@ final class SessionThread implements SessionListener, AutoCloseable {
         encode.accept(request);
         int length = Envelope.HEADER_BYTES
                 + new MessageHeaderDecoder().wrap(request, 0).blockLength();
-        if (Thread.currentThread() != thread) {
+        if (!group.isItsThread()) {
             room.acquireUninterruptibly();
         } else if (!room.tryAcquire()) {
             throw new IllegalStateException("a callback cannot wait for room among " + MAX_OUTSTANDING + " requests");
@@ -109,7 +137,7 @@ final class SessionThread implements SessionListener, AutoCloseable {
             newest = call.handled();
         }
         if (ending == null) {
-            network.wakeUp();
+            askForTurn();
         } else {
             abandon(unsent);
         }
@@ -139,28 +167,91 @@ final class SessionThread implements SessionListener, AutoCloseable {
         }
     }
 
-    private void run() {
-        try (network;
-                Session session = new Session(network, Clock.SYSTEM, config, this)) {
-            while (ending == null) {
-                int work = sendCalls(session) + session.doWork(System.nanoTime());
-                network.poll(work > 0 ? 0 : session.idleNanos());
-            }
+    private void askForTurn() {
+        if (!turnIsAsked.getAndSet(true)) {
+            group.loop().execute(() -> {
+                turnIsAsked.set(false);
+                entry.attend();
+            });
+        }
+    }
+
+    private void begin() {
+        entry = group.loop().add(this);
+        try {
+            session = new Session(group.loop().network(), Clock.SYSTEM, config.onTimeline(this::onTimeline), this);
         } catch (InsecureConnectionException e) {
             ending = new SessionException(e.getMessage(), e);
-        } catch (Throwable e) {
-            ending = new SessionException("session " + config.sessionId() + " failed: " + e, e);
-            LOG.error("{} failed", config, e);
         }
+    }
+
+    private void onTimeline(String name) {
+        try {
+            config.timelineListener().accept(name);
+        } catch (Throwable e) {
+            onListenerFailure(e);
+        }
+    }
+
+    /** It ends this session, and none of the others in its group. */
+    private void onListenerFailure(Throwable e) {
+        listenerHasThrown = true;
+        ending = failure(e);
+        LOG.error("{} failed", config, e);
+        entry.attend();
+    }
+
+    private SessionException failure(Throwable cause) {
+        return new SessionException("session " + config.sessionId() + " failed: " + cause, cause);
+    }
+
+    @Override
+    public int doWork(long nowNanos) {
+        if (ending == null) {
+            return sendCalls() + session.doWork(nowNanos);
+        }
+        entry.remove();
+        close();
+        onThreadEnded(null);
+        if (ownsGroup) {
+            group.close();
+        }
+        return 0;
+    }
+
+    @Override
+    public long idleNanos() {
+        return ending == null ? session.idleNanos() : 0;
+    }
+
+    /** On the group's thread. */
+    @Override
+    public void close() {
+        if (session != null) {
+            session.close();
+        }
+    }
+
+    /** @param cause null unless it has failed */
+    void onThreadEnded(Throwable cause) {
+        if (ending == null) {
+            ending = cause == null ? closed() : failure(cause);
+        }
+        group.leave(this);
         loggedIn.completeExceptionally(ending);
         abandon(unanswered);
         abandon(unsent);
+        ended.complete(null);
     }
 
-    private int sendCalls(Session session) {
+    private SessionException closed() {
+        return new SessionException("session " + config.sessionId() + " was closed");
+    }
+
+    private int sendCalls() {
         int sent = 0;
         for (Call call; sent < REQUESTS_PER_CYCLE && session.canSend() && (call = unsent.poll()) != null; sent++) {
-            if (!hasRoomFor(call, session)) {
+            if (!hasRoomFor(call)) {
                 room.release();
                 call.outcome().completeExceptionally(RejectedException.forRefusal());
             } else {
@@ -174,7 +265,7 @@ final class SessionThread implements SessionListener, AutoCloseable {
         return sent;
     }
 
-    private boolean hasRoomFor(Call call, Session session) {
+    private boolean hasRoomFor(Call call) {
         if (Envelope.templateId(call.request(), 0) == IndexPriceDecoder.TEMPLATE_ID) {
             return unanswered.size() < PRICE_BACKLOG
                     || call.madeNanos() - unanswered.element().madeNanos() < PRICE_BACKLOG_NANOS;
@@ -191,7 +282,16 @@ final class SessionThread implements SessionListener, AutoCloseable {
 
     @Override
     public void onResponse(long number, DirectBuffer message, int offset, int length) {
-        Response response = Responses.decode(number, message, offset);
+        try {
+            if (!listenerHasThrown) {
+                onResponse(Responses.decode(number, message, offset));
+            }
+        } catch (Throwable e) {
+            onListenerFailure(e);
+        }
+    }
+
+    private void onResponse(Response response) {
         if (response instanceof Response.LoggedIn login) {
             accountId = login.accountId();
         }
@@ -211,37 +311,44 @@ final class SessionThread implements SessionListener, AutoCloseable {
     @Override
     public void onReady(InetSocketAddress gateway) {
         trouble = gateway + " is waiting for the venue";
-        loggedIn.complete(null);
+        if (!listenerHasThrown) {
+            loggedIn.complete(null);
+        }
+        entry.attend();
     }
 
     @Override
     public void onDisconnected(InetSocketAddress gateway, String reason) {
         trouble = gateway + ": " + reason;
         LOG.debug("session {} left {}", config.sessionId(), trouble);
+        entry.attend();
     }
 
     @Override
     public void onNotice(Notice notice) {
         historyLost |= notice.code() == Notice.Code.HISTORY_LOST || notice.code() == Notice.Code.TIMELINE_REQUIRED;
+        entry.attend();
     }
 
     @Override
     public void onFailed(String reason) {
         ending = new SessionException("session " + config.sessionId() + ": " + reason, historyLost);
+        entry.attend();
     }
 
-    @Override
-    public void close() {
+    /** For any thread. Unless that is the group's, no callback follows. */
+    void logOut() {
         if (ending == null) {
-            ending = new SessionException("session " + config.sessionId() + " was closed");
+            ending = closed();
         }
-        network.wakeUp();
-        if (Thread.currentThread() != thread) {
-            try {
-                thread.join();
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
+        askForTurn();
+        if (group.isItsThread()) {
+            return;
+        }
+        if (ownsGroup) {
+            group.close();
+        } else {
+            ended.join();
         }
     }
 }

@@ -1,0 +1,65 @@
+package meridian.client.shared;
+
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import meridian.platform.Duty;
+import meridian.platform.net.ClientNetwork;
+
+/** The work of a thread that has one network and any number of duties. Other threads may only give it tasks, and stop it. */
+public final class DutyLoop implements Runnable, Executor {
+    private static final int TASKS_PER_CYCLE = 4_096;
+
+    private final ClientNetwork network;
+    private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+    private final Timetable timetable = new Timetable(System.nanoTime());
+    private volatile boolean isStopped;
+
+    public DutyLoop(ClientNetwork network) {
+        this.network = network;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+        network.wakeUp();
+    }
+
+    public void stop() {
+        isStopped = true;
+        network.wakeUp();
+    }
+
+    public ClientNetwork network() {
+        return network;
+    }
+
+    /** On this loop's thread, or before it runs. */
+    public Timetable.Entry add(Duty duty) {
+        return timetable.add(duty);
+    }
+
+    /** Until it is stopped or interrupted. It then closes the duties and the network. */
+    @Override
+    public void run() {
+        try (network) {
+            try {
+                while (!isStopped && !Thread.currentThread().isInterrupted()) {
+                    cycle();
+                }
+            } finally {
+                timetable.closeAll();
+            }
+        }
+    }
+
+    private void cycle() {
+        int done = 0;
+        for (Runnable task; done < TASKS_PER_CYCLE && (task = tasks.poll()) != null; done++) {
+            task.run();
+        }
+        long nowNanos = System.nanoTime();
+        timetable.doWork(nowNanos);
+        network.poll(done == TASKS_PER_CYCLE || isStopped ? 0 : timetable.idleNanos(nowNanos));
+    }
+}
