@@ -59,6 +59,12 @@ public enum Setting {
     FEEDS_CONNECTIONS(
             10_000, 1, 1_000_000, "Subscribers that one feeds front end takes; keep it under the open-file limit"),
     FEEDS_CONNECTIONS_PER_ACCOUNT(32, 1, 1_000_000, "How many of them may be of one account"),
+    FIX_THREADS(
+            0,
+            0,
+            16,
+            "Threads for FIX in each clearing front end; 0 is one for every 2 processors, at most 4, or 1 on a machine with several such front ends"),
+    FIX_TRADERS(20_000, 1, 1_000_000, "Traders' FIX connections at each clearing front end; each needs an open file"),
     FEEDS_THREADS(
             0,
             0,

@@ -146,6 +146,8 @@ public final class ScratchCluster implements AutoCloseable {
                         Setting.RECENT_OUTPUT_MB.min(),
                         Setting.GATEWAY_DESKS,
                         1L,
+                        Setting.FIX_THREADS,
+                        1L,
                         Setting.FEEDS_THREADS,
                         1L));
     }

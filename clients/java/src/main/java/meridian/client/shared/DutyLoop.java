@@ -3,6 +3,8 @@ package meridian.client.shared;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import meridian.platform.Duty;
 import meridian.platform.net.ClientNetwork;
 
@@ -37,6 +39,17 @@ public final class DutyLoop implements Runnable, Executor {
     /** On this loop's thread, or before it runs. */
     public Timetable.Entry add(Duty duty) {
         return timetable.add(duty);
+    }
+
+    /** The same for a duty that other threads give tasks. It is made with an executor, after whose tasks it gets a turn. */
+    public <D extends Duty> D start(Function<Executor, D> maker) {
+        AtomicReference<Timetable.Entry> entry = new AtomicReference<>();
+        D duty = maker.apply(task -> execute(() -> {
+            task.run();
+            entry.get().attend();
+        }));
+        entry.set(add(duty));
+        return duty;
     }
 
     /** Until it is stopped or interrupted. It then closes the duties and the network. */

@@ -1,32 +1,25 @@
 package meridian.frontend.clearing;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import meridian.client.SessionConfig;
 import meridian.client.session.Session;
 import meridian.client.session.SessionListener;
+import meridian.client.shared.SharingNetwork;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.frontend.common.ClientConnection;
-import meridian.frontend.common.ClientPort;
 import meridian.frontend.common.FrontEnd;
-import meridian.platform.Admin;
-import meridian.platform.Allowance;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.net.Link;
 import meridian.platform.net.Network;
-import meridian.platform.net.Wire;
 import meridian.protocol.Envelope;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixWriter;
@@ -38,77 +31,49 @@ import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.stream.ingress.Ingress;
 import meridian.stream.ingress.SequencerClient;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The FIX 4.4 acceptor. It reports each clearing firm's fills (docs/drop-copy.md), and takes traders' orders (docs/fix.md). */
+/** One thread of the FIX 4.4 acceptor. It reports each clearing firm's fills (docs/drop-copy.md), and takes traders' orders (docs/fix.md). */
 public final class Clearing extends FrontEnd {
-    private static final Logger LOG = LoggerFactory.getLogger(Clearing.class);
-    private static final int MAX_FIRMS = 256;
-    private static final int MAX_TRADERS = 1_024;
     private static final int VERSION_OF_ORDER_ENTRY = 4;
-    private static final long EVENT_INTERVAL_NANOS = SECONDS.toNanos(10);
-    /** A firm stays for weeks, and the secret behind its ticket can be replaced meanwhile. */
-    private static final long TICKET_INTERVAL_NANOS = SECONDS.toNanos(2);
-
-    /** Anybody can have a Logon refused, so after a burst the log gets one line a second. */
-    private static final long LOG_LINE_NANOS = SECONDS.toNanos(1);
-
-    private static final long TIDY_INTERVAL_NANOS = SECONDS.toNanos(1);
     private static final int MAX_UNCOMMITTED_BYTES = 64 << 10;
 
+    /** Well within what a {@link Session} takes for a stall of its thread. */
+    private static final long LONGEST_VISIT_INTERVAL_NANOS = MILLISECONDS.toNanos(125);
+
+    private final FixPort port;
     private final Node node;
-    private final Network network;
+    private final SharingNetwork toDesks;
     private final Ingress ingress;
+    private final Engines engines;
     private long leaderlessAtNanos = clock().nanoTime();
-    private final Int2ObjectHashMap<Engine> engines = new Int2ObjectHashMap<>();
     private Listings listings;
     private final RequestRoom requestRoom = new RequestRoom();
-    private final Semaphore firmsPlaces = new Semaphore(MAX_FIRMS);
-    private final Semaphore tradersPlaces = new Semaphore(MAX_TRADERS);
     private final UnsafeBuffer request =
             new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + ClearingLogonEncoder.BLOCK_LENGTH]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
-    private final List<Engine> allEngines = new ArrayList<>();
     private final List<LongPredicate> finishing = new ArrayList<>();
-    private final Admin admin;
-    private final AtomicLong reportsRejected = new AtomicLong();
-    private final AtomicLong firmsAhead = new AtomicLong();
-    private final AtomicLong logonsRefused = new AtomicLong();
-    private final Allowance logLines;
-    private final Map<String, Long> eventAtNanos = new HashMap<>();
-    private final boolean needsTickets;
-    private long ticketsRenewedNanos;
-    private long tidiedNanos;
     private long lastToken;
 
-    public Clearing(Node node, Network network, DeliveryStatus delivery, Ingress ingress) {
-        super(
-                new ClientPort(
-                        node, NodeRole.CLEARING, Wire.RAW, delivery, MAX_FIRMS + MAX_TRADERS, Engine.MAX_CONNECTIONS),
-                network,
-                heartbeat());
-        this.node = node;
-        this.network = network;
+    public Clearing(FixPort port, Network network, Ingress ingress) {
+        super(port.clients, network, heartbeat());
+        this.port = port;
         this.ingress = ingress;
+        node = port.node;
+        toDesks = new SharingNetwork(network, clock());
+        engines = new Engines(port);
         listings = new Listings(replicas(), clock());
-        lastToken = (long) (node.incarnation() & Integer.MAX_VALUE) << Integer.SIZE;
-        needsTickets = node.cluster().keys().isPresent();
-        tidiedNanos = ticketsRenewedNanos = clock().nanoTime();
-        logLines = new Allowance(60 * LOG_LINE_NANOS, clock().nanoTime());
-        admin = node.admin();
-        admin.counter("logons_refused", "FIX Logons that were refused", logonsRefused::get);
-        admin.counter("reports_rejected", "Reports that a clearing firm's engine rejected", reportsRejected::get);
-        admin.counter(
-                "firms_ahead", "Logons of firms that expect a number which has not been reached", firmsAhead::get);
+        spaceVisitsUpTo(LONGEST_VISIT_INTERVAL_NANOS);
     }
 
+    /** Each thread has its own links to the cluster, and the kernel deals engines among them. */
     public static void start(Node node, DeliveryStatus delivery) {
-        Network network = node.newNetwork();
-        node.run("clearing", network, new Clearing(node, network, delivery, new SequencerClient(node, network)));
+        FixPort port = new FixPort(node, delivery);
+        for (int thread = 1; thread <= port.threadCount(); thread++) {
+            Network network = node.newNetwork();
+            node.run("clearing-" + thread, network, new Clearing(port, network, new SequencerClient(node, network)));
+        }
     }
 
     @Override
@@ -118,7 +83,7 @@ public final class Clearing extends FrontEnd {
 
     @Override
     protected void onOutput(int sessionId, long number, DirectBuffer message, int offset, int length) {
-        Engine engine = engines.get(sessionId);
+        Engine engine = engines.find(sessionId);
         if (engine != null) {
             engine.onOutput(number, message, offset, length);
         }
@@ -126,27 +91,16 @@ public final class Clearing extends FrontEnd {
 
     @Override
     protected void onGap() {
-        allEngines.forEach(Engine::forgetOutput);
+        engines.forgetOutput();
         listings = new Listings(replicas(), clock()); // A new timeline may give a lost listing's ID to another.
     }
 
     @Override
     protected int poll(long nowNanos) {
-        for (int index = 0; index < allEngines.size(); index++) {
-            Engine engine = allEngines.get(index);
-            for (Reservation repeat; hasRoomInSequence() && (repeat = engine.nextToRepeat(nowNanos)) != null; ) {
-                reserve(engine, repeat);
-            }
+        if (engines.anyOwesRepeats()) {
+            engines.reserveRepeats(this::hasRoomInSequence, this::reserve, nowNanos);
         }
-        if (nowNanos - tidiedNanos >= TIDY_INTERVAL_NANOS) {
-            tidiedNanos = nowNanos;
-            allEngines.removeIf(engine ->
-                    engine.tidy(replicas().venueNanos(), nowNanos) && engines.remove(engine.sessionId) != null);
-        }
-        if (needsTickets && nowNanos - ticketsRenewedNanos >= TICKET_INTERVAL_NANOS) {
-            ticketsRenewedNanos = nowNanos;
-            allEngines.forEach(engine -> engine.renewTicket(replicas()));
-        }
+        engines.visitSome(replicas(), nowNanos);
         for (int index = finishing.size() - 1; index >= 0; index--) { // One may add another.
             if (finishing.get(index).test(nowNanos)) {
                 finishing.remove(index);
@@ -154,6 +108,11 @@ public final class Clearing extends FrontEnd {
         }
         leaderlessAtNanos = ingress.available() ? leaderlessAtNanos : nowNanos;
         return ingress.poll(nowNanos);
+    }
+
+    @Override
+    protected int afterServing() {
+        return toDesks.doWork();
     }
 
     /** For how long the venue is known to have been sequencing without a break. */
@@ -169,24 +128,23 @@ public final class Clearing extends FrontEnd {
     @Override
     public void close() {
         super.close();
+        toDesks.doWork();
         ingress.close();
     }
 
     Engine engine(int sessionId) {
-        Engine engine = engines.get(sessionId);
-        if (engine == null) {
-            engine = new Engine(sessionId, clock().nanoTime());
-            engines.put(sessionId, engine);
-            allEngines.add(engine);
-        }
-        return engine;
+        return engines.of(sessionId);
+    }
+
+    FixPort port() {
+        return port;
     }
 
     void onRejected(Engine engine, long msgSeqNum, boolean forGood) {
         if (engine.isTraders) {
             return;
         }
-        reportsRejected.incrementAndGet();
+        port.reportsRejected.incrementAndGet();
         tell(forGood ? "report_refused" : "report_rejected", engine, "rejected message " + msgSeqNum);
     }
 
@@ -194,22 +152,13 @@ public final class Clearing extends FrontEnd {
         if (engine.isTraders) {
             return;
         }
-        firmsAhead.incrementAndGet();
+        port.firmsAhead.incrementAndGet();
         tell("firm_ahead", engine, "expects message " + expectedMsgSeqNum + ", which this history has not led it to");
-    }
-
-    /** @param claim null if the Logon could not be read */
-    void onLogonRefused(InetSocketAddress from, LoginClaim claim, String reason) {
-        logonsRefused.incrementAndGet();
-        if (logLines.isLeft(clock().nanoTime())) {
-            logLines.spend(LOG_LINE_NANOS, clock().nanoTime());
-            LOG.info("Refused a FIX Logon from {}{}: {}", from, claim == null ? "" : " for " + claim, reason);
-        }
     }
 
     /** Returns the token for a Logon or a reservation that may be sequenced now, or 0 if it is too soon. */
     long newToken(Engine engine, long nowNanos) {
-        return hasRoomInSequence() && engine.mayReserve(nowNanos) ? ++lastToken : ReportStream.NO_TOKEN;
+        return hasRoomInSequence() && engine.mayReserve(nowNanos) ? port.newToken() : ReportStream.NO_TOKEN;
     }
 
     /** The core refuses it if the password or the holder of the session has changed since it was checked. */
@@ -283,7 +232,7 @@ public final class Clearing extends FrontEnd {
     /** A trader's requests go to the front ends for orders, as any client's do. Those of a site that stands by take nobody. */
     Session openOrderSession(LoginClaim claim, SessionListener listener) {
         List<InetSocketAddress> desks = node.cluster().serviceAddresses(NodeRole.ORDERS);
-        return new Session(network, clock(), new SessionConfig(desks, claim.sessionId(), claim.password()), listener);
+        return new Session(toDesks, clock(), new SessionConfig(desks, claim.sessionId(), claim.password()), listener);
     }
 
     /** If this process hangs, cancel-on-disconnect must act as soon as it does for a front end for orders. That leaves time to sequence it. */
@@ -300,11 +249,6 @@ public final class Clearing extends FrontEnd {
         return node.finalVersion() >= VERSION_OF_ORDER_ENTRY;
     }
 
-    /** Traders and clearing firms have their own places, so neither can keep the other out. */
-    Semaphore placesFor(Logon logon) {
-        return logon.isForOrders() ? tradersPlaces : firmsPlaces;
-    }
-
     private static DirectBuffer heartbeat() {
         FixWriter writer = new FixWriter(Fix.VENUE, Fix.VENUE).begin(Fix.HEARTBEAT, 1, 0);
         return new UnsafeBuffer(writer.finish(), writer.offset(), writer.length());
@@ -319,9 +263,10 @@ public final class Clearing extends FrontEnd {
     }
 
     private ClearingResumeEncoder beginResume(Engine engine, long answer) {
+        lastToken = port.newToken();
         return begin(new ClearingResumeEncoder())
                 .sessionId(engine.sessionId)
-                .token(++lastToken)
+                .token(lastToken)
                 .logon(answer)
                 .expected(0)
                 .toldOfLoss(Flag.No)
@@ -335,13 +280,7 @@ public final class Clearing extends FrontEnd {
         ingress.service(request, 0, Envelope.HEADER_BYTES + message.encodedLength(), engine.ticket);
     }
 
-    /** A firm decides how often these happen, so only some go on the timeline. */
     private void tell(String kind, Engine engine, String what) {
-        long nowNanos = clock().nanoTime();
-        String topic = kind + engine.sessionId;
-        if (nowNanos - eventAtNanos.getOrDefault(topic, nowNanos - EVENT_INTERVAL_NANOS) >= EVENT_INTERVAL_NANOS) {
-            eventAtNanos.put(topic, nowNanos);
-            admin.event(kind, replicas().position(), "clearing session " + engine.sessionId + " " + what);
-        }
+        port.tell(kind, engine.sessionId, replicas().position(), what);
     }
 }

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
+import java.util.function.Consumer;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
@@ -55,8 +57,13 @@ final class Engine {
 
     private final Queue<FixConnection> leaving = new ArrayDeque<>();
 
-    /** The MsgSeqNum that the engine expected, when this front end's was too low for it, or 0. */
-    private long expected;
+    /** The engine may come back to another thread. */
+    private final Map<Integer, Long> expectedBySession;
+
+    private final Consumer<Engine> onOwingRepeats;
+
+    /** What this thread has last put there. */
+    private long noted;
 
     private long newestLogon;
 
@@ -72,7 +79,9 @@ final class Engine {
     private SharedStream stream;
     private long usedNanos;
 
-    Engine(int sessionId, long nowNanos) {
+    Engine(int sessionId, Map<Integer, Long> expectedBySession, Consumer<Engine> onOwingRepeats, long nowNanos) {
+        this.expectedBySession = expectedBySession;
+        this.onOwingRepeats = onOwingRepeats;
         this.sessionId = sessionId;
         usedNanos = nowNanos;
         reservations = new Allowance(0, nowNanos);
@@ -155,7 +164,11 @@ final class Engine {
         }
         stream.letGoIfQuiet(venueNanos);
         usedNanos = isConnected() || owesRepeats() ? nowNanos : usedNanos;
-        return nowNanos - usedNanos > KEPT_UNUSED_NANOS;
+        boolean isUnused = nowNanos - usedNanos > KEPT_UNUSED_NANOS;
+        if (isUnused) {
+            expectedBySession.remove(sessionId, noted);
+        }
+        return isUnused;
     }
 
     private boolean isConnected() {
@@ -168,6 +181,7 @@ final class Engine {
 
     void repeat(Reservation repeat) {
         toRepeat.add(repeat);
+        onOwingRepeats.accept(this);
     }
 
     /** Whether a rejection has been read, and would still be lost with this process. */
@@ -208,14 +222,13 @@ final class Engine {
     }
 
     void noteExpected(long msgSeqNum) {
-        expected = msgSeqNum;
+        noted = msgSeqNum;
+        expectedBySession.put(sessionId, msgSeqNum);
     }
 
     /** 0 if none is known. It is told once, since the engine may move on elsewhere. */
     long takeExpected() {
-        long noted = expected;
-        expected = 0;
-        return noted;
+        return Objects.requireNonNullElse(expectedBySession.remove(sessionId), 0L);
     }
 
     private static boolean spend(Allowance allowance, long nowNanos) {

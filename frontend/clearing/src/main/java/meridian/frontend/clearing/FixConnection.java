@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.net.InetSocketAddress;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 import meridian.delivery.Asker;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
@@ -33,8 +32,7 @@ final class FixConnection extends ClientConnection {
     private Map<Integer, String> routeBack = Map.of();
     private boolean mayBeRefusedByLogout;
 
-    /** Those of which it has taken one, or null. */
-    private Semaphore places;
+    private boolean hasPlace;
 
     private Logon logon;
     private FixSession session;
@@ -138,7 +136,7 @@ final class FixConnection extends ClientConnection {
 
     @Override
     protected boolean isOwedAPlace() {
-        int others = clearing.engine(claim().sessionId()).connections.size();
+        int others = clearing.port().connectionsOf(claim().sessionId()) - 1;
         // It will end the other, which may have died unnoticed. Nor may recovery keep a firm's engine out.
         return !logon.isForRecovery() && (others == 1 || (others == 0 && !logon.isForOrders()));
     }
@@ -301,7 +299,7 @@ final class FixConnection extends ClientConnection {
     private void end(FixWriter lastMessage, String reason) {
         if (isServed()) {
             if (!loggedIn()) {
-                clearing.onLogonRefused(address, claim(), reason);
+                clearing.port().onLogonRefused(address, claim(), reason);
             }
             send(lastMessage);
             leave();
@@ -313,17 +311,14 @@ final class FixConnection extends ClientConnection {
         if (logon.isForOrders() && !clearing.takesOrders()) {
             return "order entry by FIX opens once cluster version 4 is final";
         }
-        if (!clearing.placesFor(logon).tryAcquire()) {
-            return "this front end is full; use another";
-        }
-        places = clearing.placesFor(logon);
-        return takePlace();
+        hasPlace = clearing.port().takePlace(logon, claim().sessionId());
+        return hasPlace ? takePlace() : "this front end is full; use another";
     }
 
     private void giveBackPlace() {
-        if (places != null) {
-            places.release();
-            places = null;
+        if (hasPlace) {
+            hasPlace = false;
+            clearing.port().giveBackPlace(logon, claim().sessionId());
         }
     }
 

@@ -3,6 +3,8 @@ package meridian.frontend.clearing;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
+import java.util.Map;
 import meridian.delivery.LoginClaim;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.LoginVerdict.Access;
@@ -16,7 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class EngineTest {
-    private final Engine engine = new Engine(2, 0);
+    private final Map<Integer, Long> expected = new HashMap<>();
+    private final Engine engine = new Engine(2, expected, owing -> {}, 0);
 
     @BeforeEach
     void twoRepeatsAreAskedForAndOneIsSequenced() {
@@ -31,6 +34,14 @@ class EngineTest {
                 .wrapAndApplyHeader(repeat, 0, new MessageHeaderEncoder())
                 .token(-5);
         engine.onOutput(7, repeat, 0, repeat.capacity());
+    }
+
+    @Test
+    void whatAnEngineExpectsIsToldOnceOnWhicheverThreadItComesBackTo() {
+        engine.noteExpected(77);
+
+        assertThat(new Engine(2, expected, owing -> {}, 0).takeExpected()).isEqualTo(77);
+        assertThat(engine.takeExpected()).isZero();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package meridian.frontend.common;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayDeque;
@@ -31,6 +32,11 @@ final class Connections {
     private static final int VISITED_PER_TURN = 32;
 
     private static final long VISIT_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+
+    /** Where visits may be spaced out, they keep to this pace. */
+    private static final long NANOS_PER_VISIT = MICROSECONDS.toNanos(50);
+
+    long longestIntervalNanos = VISIT_INTERVAL_NANOS;
 
     private final List<ClientConnection> all = new ArrayList<>();
     private final Queue<ClientConnection> due = new ArrayDeque<>();
@@ -140,17 +146,19 @@ final class Connections {
 
     /** A round is spread over its interval, so that thousands of heartbeats do not hold up a feed. It goes backwards, since a removal moves the last connection forward. */
     private int visitSome(long nowNanos, int turns) {
-        long elapsedNanos = Math.min(Math.abs(nowNanos - roundStartedNanos), VISIT_INTERVAL_NANOS);
+        long intervalNanos =
+                Math.max(VISIT_INTERVAL_NANOS, Math.min(roundSize * NANOS_PER_VISIT, longestIntervalNanos));
+        long elapsedNanos = Math.min(Math.abs(nowNanos - roundStartedNanos), intervalNanos);
         int work = 0;
         unvisited = Math.min(unvisited, all.size());
-        long dueDownTo = roundSize - roundSize * elapsedNanos / VISIT_INTERVAL_NANOS;
+        long dueDownTo = roundSize - roundSize * elapsedNanos / intervalNanos;
         for (int left = turns * VISITED_PER_TURN; left > 0 && unvisited > dueDownTo; left--) {
             work += all.get(--unvisited).poll(nowNanos);
         }
         if (unvisited > dueDownTo) {
             return work + 1;
         }
-        if (elapsedNanos == VISIT_INTERVAL_NANOS) {
+        if (elapsedNanos == intervalNanos) {
             roundStartedNanos = nowNanos;
             roundSize = unvisited = all.size();
         }

@@ -102,6 +102,16 @@ public abstract class FrontEnd implements Duty {
         return 0;
     }
 
+    /** The same once the clients have been served. */
+    protected int afterServing() {
+        return 0;
+    }
+
+    /** A thread with thousands of clients may then visit each less often, but not less often than this. */
+    protected final void spaceVisitsUpTo(long intervalNanos) {
+        connections.longestIntervalNanos = intervalNanos;
+    }
+
     /** Whether the role has work that only waits for a moment to pass. */
     protected boolean hasWorkLeft() {
         return false;
@@ -142,7 +152,8 @@ public abstract class FrontEnd implements Duty {
         int work = poll(nowNanos)
                 + connections.poll(nowNanos, turns)
                 + logins.poll(nowNanos, turns)
-                + replays.poll(nowNanos);
+                + replays.poll(nowNanos)
+                + afterServing();
         replicas.poll(nowNanos);
         return work;
     }

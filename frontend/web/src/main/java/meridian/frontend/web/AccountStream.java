@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -16,6 +17,8 @@ import meridian.client.AccountFollower;
 import meridian.client.Response;
 import meridian.client.query.AccountStatement;
 import meridian.client.query.GuestQueries;
+import meridian.client.shared.DutyLoop;
+import meridian.client.shared.Timetable;
 import meridian.history.read.OrderState;
 import meridian.platform.Clock;
 import meridian.platform.Duty;
@@ -30,12 +33,10 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     private static final List<String> CATEGORIES = List.of("spot", "linear");
     private static final int ENTRIES_PER_MESSAGE = 100;
 
-    record Sources(
-            VenueThread thread,
-            List<InetSocketAddress> gateways,
-            KeyQueries queries,
-            Markets markets,
-            LiveBooks books) {}
+    /** For heartbeats and timeouts. Responses do not wait for it. */
+    private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    record Sources(List<InetSocketAddress> gateways, KeyQueries queries, Markets markets, LiveBooks books) {}
 
     /** It is called on the stream's thread. */
     interface Listener {
@@ -53,6 +54,8 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     private record Start(Ids ids, OpenOrders orders, AccountStatement account) {}
 
     private final Key key;
+    private final DutyLoop thread;
+    private final Timetable.Entry entry;
     private final Sources sources;
     private final Markets markets;
     private final Runnable onEnded;
@@ -73,14 +76,15 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     private long throughSequence;
     private final StreamAge age = new StreamAge(System.nanoTime());
 
-    AccountStream(Key key, Sources sources, Runnable onEnded) {
+    AccountStream(Key key, DutyLoop thread, Sources sources, Runnable onEnded) {
+        this.thread = thread;
         this.key = key;
         this.sources = sources;
         this.onEnded = onEnded;
         markets = sources.markets();
         follower = new AccountFollower(
-                sources.thread().network(), Clock.SYSTEM, sources.gateways(), key.sessionId(), key.password(), this);
-        sources.thread().attend(this);
+                thread.network(), Clock.SYSTEM, sources.gateways(), key.sessionId(), key.password(), this);
+        entry = thread.add(this);
     }
 
     void add(Listener listener) {
@@ -103,6 +107,12 @@ final class AccountStream implements AccountFollower.Listener, Duty {
         }
         publish();
         return follower.doWork(nowNanos);
+    }
+
+    @Override
+    public long idleNanos() {
+        boolean waits = !unpublished.isEmpty() || !follower.connected();
+        return waits ? follower.idleNanos() : REVIEW_NANOS;
     }
 
     @Override
@@ -135,6 +145,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     @Override
     public void onDisconnected(InetSocketAddress frontEnd, String reason) {
         age.onMoving();
+        entry.attend();
     }
 
     @Override
@@ -148,7 +159,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
             hasEnded = true;
             listeners.clear();
             follower.close();
-            sources.thread().remove(this);
+            entry.remove();
             onEnded.run();
         }
     }
@@ -280,13 +291,14 @@ final class AccountStream implements AccountFollower.Listener, Duty {
                         answer -> {
                             isAsking = false;
                             then.accept(answer);
+                            entry.attend();
                         },
-                        sources.thread())
+                        thread)
                 .exceptionallyAsync(
                         failure -> {
                             end(Refusal.of(failure));
                             return null;
                         },
-                        sources.thread());
+                        thread);
     }
 }

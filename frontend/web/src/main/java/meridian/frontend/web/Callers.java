@@ -1,11 +1,18 @@
 package meridian.frontend.web;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.Map;
 
 /** Counts connections, for all of the server's threads. */
 final class Callers {
-    private static final int MOST_CONNECTIONS = 16_000;
+    /** As many as the heap holds, each with a private stream. */
+    private static final int MOST_CONNECTIONS = 60_000;
+
+    /** For the connections to the venue and the history. */
+    private static final int SPARE_FILES = 1_000;
+
     private static final int MOST_WAITING_FOR_HISTORY = 16;
 
     /** So many beyond an address's limit are kept until they can be told why they are not served. */
@@ -13,15 +20,22 @@ final class Callers {
 
     private final WebSettings settings;
     private final Map<String, Caller> byAddress = new HashMap<>();
+    private final long mostConnections = Math.min(MOST_CONNECTIONS, fileLimit() - SPARE_FILES);
     private int connections;
 
     Callers(WebSettings settings) {
         this.settings = settings;
     }
 
+    private static long fileLimit() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+    }
+
     /** Null if there is no room for it. */
     synchronized Caller onConnected(String address) {
-        if (connections >= MOST_CONNECTIONS) {
+        if (connections >= mostConnections) {
             return null;
         }
         Caller caller = byAddress.computeIfAbsent(

@@ -1,6 +1,5 @@
 package meridian.frontend.web;
 
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +33,7 @@ final class KeyQueries implements AutoCloseable {
     private final HistoryAccess history;
     private final Lane reads = new Lane("web-read");
     private final Lane readsForOrders = new Lane("web-order-read");
-    private final Map<Key, CompletableFuture<Ids>> askedForIds = new HashMap<>();
+    private final Map<Key, CompletableFuture<Ids>> askedForIds = new ConcurrentHashMap<>();
 
     KeyQueries(GuestQueries.Route route, Markets markets, HistoryAccess history) {
         this.route = route;
@@ -54,7 +53,11 @@ final class KeyQueries implements AutoCloseable {
 
     /** For any thread. Orders must go on while queries are not answered, so it fails only if the venue refuses the key. */
     CompletableFuture<Void> refuseIfRevoked(Key key) {
-        return ask(key, venue -> venue.account(0)).handle((account, failure) -> {
+        return refuseIfRevoked(ask(key, venue -> venue.account(0)));
+    }
+
+    private static CompletableFuture<Void> refuseIfRevoked(CompletableFuture<?> read) {
+        return read.handle((answer, failure) -> {
             if (failure != null && Refusal.of(failure).retCode == Refusal.UNKNOWN_KEY) {
                 throw Refusal.revokedKey();
             }
@@ -65,7 +68,10 @@ final class KeyQueries implements AutoCloseable {
     /** The same for a client that waits. A refusal can take seconds, so the wait is cut short only if the venue answers nobody. */
     CompletableFuture<Void> admit(Key key) {
         long startNanos = System.nanoTime();
-        CompletableFuture<Void> admitted = refuseIfRevoked(key);
+        CompletableFuture<Void> admitted = refuseIfRevoked(ask(key, venue -> {
+            // Either read shows the password. This one spares the key's first order a wait.
+            return key.knownIds(markets).isEmpty() ? ids(key, venue) : venue.account(0);
+        }));
         CompletableFuture.delayedExecutor(KeySession.DEADLINE_NANOS, TimeUnit.NANOSECONDS)
                 .execute(() -> {
                     if (!markets.hasHeardSince(startNanos)) {
@@ -103,14 +109,16 @@ final class KeyQueries implements AutoCloseable {
     }
 
     /** All of a key's requests wait for one answer. */
-    private synchronized CompletableFuture<Ids> askForIds(Key key) {
-        askedForIds.values().removeIf(CompletableFuture::isDone);
-        return askedForIds.computeIfAbsent(
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private CompletableFuture<Ids> askForIds(Key key) {
+        CompletableFuture<Ids> asked = askedForIds.computeIfAbsent(
                 key,
                 first -> Refusal.after(
                         KeySession.DEADLINE_NANOS,
                         askForOrders(key, venue -> ids(key, venue)),
                         Refusal::notCarriedOut));
+        // Forgotten before anybody hears of it, or a failure could be handed to the next request too.
+        return asked.whenComplete((ids, failure) -> askedForIds.remove(key, asked));
     }
 
     private <T> T read(Key key, Function<GuestQueries, T> question, long deadlineNanos) {

@@ -7,7 +7,6 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import meridian.client.Response;
 import meridian.client.Responses;
@@ -37,6 +36,7 @@ final class KeySession implements Duty {
     static final long UNKNOWN_NANOS = SECONDS.toNanos(5);
 
     private static final long IDLE_NANOS = SECONDS.toNanos(60);
+    private static final long REVIEW_NANOS = MILLISECONDS.toNanos(10);
     private static final int MOST_WAITING = 16_384;
 
     /** The venue slows a session that logs in twenty times a second, so each server has a quarter of that. */
@@ -45,14 +45,19 @@ final class KeySession implements Duty {
     /** Whoever has displaced this server is left alone for up to twice as long. */
     private static final long LEAST_TURN_NANOS = MILLISECONDS.toNanos(20);
 
+    /** It is called once, and one of the two is null. A rejection is a response. */
+    interface Outcome {
+        void accept(Response response, Refusal refusal);
+    }
+
     private static final class Call {
         final UnsafeBuffer request;
         final long timeline;
         final long receivedNanos;
-        final CompletableFuture<Response> outcome;
+        final Outcome outcome;
         long clientOrderId;
 
-        Call(UnsafeBuffer request, long timeline, long receivedNanos, CompletableFuture<Response> outcome) {
+        Call(UnsafeBuffer request, long timeline, long receivedNanos, Outcome outcome) {
             this.request = request;
             this.timeline = timeline;
             this.receivedNanos = receivedNanos;
@@ -64,6 +69,7 @@ final class KeySession implements Duty {
     private final ClientNetwork network;
     private final Clock clock;
     private final SessionConfig config;
+    private final Runnable onNews;
     private final Runnable onIdle;
     private final Allowance logins;
     private final Deque<Call> unsent = new ArrayDeque<>();
@@ -84,7 +90,15 @@ final class KeySession implements Duty {
     /** The session has heard what the venue's time was at this moment, or later. */
     private long timeCheckedNanos;
 
-    KeySession(Key key, ClientNetwork network, Clock clock, List<InetSocketAddress> gateways, Runnable onIdle) {
+    /** @param onNews gets it a turn before its {@link #idleNanos} are over */
+    KeySession(
+            Key key,
+            ClientNetwork network,
+            Clock clock,
+            List<InetSocketAddress> gateways,
+            Runnable onNews,
+            Runnable onIdle) {
+        this.onNews = onNews;
         this.key = key;
         this.network = network;
         this.clock = clock;
@@ -94,11 +108,11 @@ final class KeySession implements Duty {
         logins = new Allowance(NANOS_PER_LOGIN, usedNanos);
     }
 
-    /** It is sent only in that timeline. The future gets the outcome, be it a rejection, or fails with a {@link Refusal}. */
-    void submit(UnsafeBuffer request, long timeline, long receivedNanos, CompletableFuture<Response> outcome) {
+    /** It is sent only in that timeline. */
+    void submit(UnsafeBuffer request, long timeline, long receivedNanos, Outcome outcome) {
         usedNanos = clock.nanoTime();
         if (unsent.size() + sent.size() >= MOST_WAITING) {
-            outcome.completeExceptionally(Refusal.tooMany("a key may wait for " + MOST_WAITING + " outcomes"));
+            outcome.accept(null, Refusal.tooMany("a key may wait for " + MOST_WAITING + " outcomes"));
         } else {
             unsent.add(new Call(request, timeline, receivedNanos, outcome));
         }
@@ -107,13 +121,13 @@ final class KeySession implements Duty {
     @Override
     public int doWork(long nowNanos) {
         while (!sent.isEmpty() && nowNanos - sent.element().receivedNanos > UNKNOWN_NANOS) {
-            sent.remove().outcome.completeExceptionally(Refusal.unknownOutcome());
+            sent.remove().outcome.accept(null, Refusal.unknownOutcome());
         }
         while (!unsent.isEmpty() && (isLate(unsent.element()) || (isReady() && !awaitsVenueTime(unsent.element())))) {
             send(unsent.remove());
         }
         if (!unsent.isEmpty() && sent.isEmpty() && isReady()) {
-            send(new Call(OrderRequests.roundTrip(), presentTimeline, clock.nanoTime(), new CompletableFuture<>()));
+            send(new Call(OrderRequests.roundTrip(), presentTimeline, clock.nanoTime(), (response, refusal) -> {}));
         }
         boolean hasWork = !unsent.isEmpty() || !sent.isEmpty();
         if (!hasWork && nowNanos - usedNanos > IDLE_NANOS) {
@@ -127,6 +141,14 @@ final class KeySession implements Duty {
         }
         key.setLoggedIn(isReady());
         return turn == null ? 0 : turn.session.doWork(nowNanos);
+    }
+
+    @Override
+    public long idleNanos() {
+        if (!unsent.isEmpty() || (turn == null && !sent.isEmpty())) {
+            return REVIEW_NANOS;
+        }
+        return turn == null ? IDLE_NANOS : turn.session.idleNanos();
     }
 
     @Override
@@ -159,12 +181,13 @@ final class KeySession implements Duty {
         if (isLate(call)
                 || call.timeline != presentTimeline
                 || !turn.session.hasRoomFor(request, 0, request.capacity())) {
-            call.outcome.completeExceptionally(Refusal.notCarriedOut());
+            call.outcome.accept(null, Refusal.notCarriedOut());
             return;
         }
         long venueNanos = turn.session.observedAt(call.receivedNanos);
         if (!OrderRequests.fitToVenueTime(request, venueNanos)) {
-            call.outcome.completeExceptionally(
+            call.outcome.accept(
+                    null,
                     Refusal.outsideWindow(
                             "the timestamp is far ahead of the venue's time, so this server's clock or the venue's is wrong; try another server"));
             return;
@@ -187,6 +210,7 @@ final class KeySession implements Duty {
     }
 
     private void giveWay() {
+        onNews.run();
         close();
         mayLogInNanos = clock.nanoTime()
                 + LEAST_TURN_NANOS
@@ -195,7 +219,7 @@ final class KeySession implements Duty {
 
     private static void failAll(Deque<Call> calls, Refusal refusal) {
         while (!calls.isEmpty()) {
-            calls.remove().outcome.completeExceptionally(refusal);
+            calls.remove().outcome.accept(null, refusal);
         }
     }
 
@@ -224,7 +248,7 @@ final class KeySession implements Duty {
                 Response outcome = Responses.decode(number, message, offset);
                 key.onTold(presentTimeline, outcome.sequence());
                 timeCheckedNanos += Math.max(0, sent.element().receivedNanos - timeCheckedNanos);
-                sent.remove().outcome.complete(outcome);
+                sent.remove().outcome.accept(outcome, null);
             }
         }
 
@@ -242,6 +266,7 @@ final class KeySession implements Duty {
         @Override
         public void onDisconnected(InetSocketAddress gateway, String reason) {
             isReady = false;
+            onNews.run();
         }
 
         @Override
@@ -249,6 +274,7 @@ final class KeySession implements Duty {
             if (isOver) {
                 return;
             }
+            onNews.run();
             switch (notice.code()) {
                 case REPLACED -> giveWay();
                 case GONE, IN_THE_FUTURE -> failAll(sent, Refusal.unknownOutcome());

@@ -1,37 +1,78 @@
 package meridian.frontend.web;
 
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Response;
+import meridian.client.shared.DutyLoop;
+import meridian.client.shared.Timetable;
 import meridian.platform.Clock;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Sends each key's requests under its own session, so the venue numbers, limits and admits them as any trader's. */
 final class KeySessions {
-    private final VenueThread thread;
     private final List<InetSocketAddress> gateways;
-    private final Map<Key, KeySession> sessions = new HashMap<>();
+    private final KeyThreads<Map<Key, Open>> threads;
 
-    KeySessions(VenueThread thread, List<InetSocketAddress> gateways) {
-        this.thread = thread;
+    KeySessions(List<DutyLoop> loops, List<InetSocketAddress> gateways) {
         this.gateways = gateways;
+        threads = new KeyThreads<>(loops, HashMap::new);
     }
 
-    /** For any thread. The result is the outcome, be it a rejection, or fails with a {@link Refusal}. */
+    /**
+     * For any thread. The result is the outcome, be it a rejection, or fails with a {@link Refusal}. A server's thread gets it on that
+     * thread, which has the request in its cache.
+     */
     CompletableFuture<Response> send(Key key, UnsafeBuffer request, long timeline, long receivedNanos) {
         CompletableFuture<Response> outcome = new CompletableFuture<>();
-        thread.execute(() -> {
-            KeySession session = sessions.computeIfAbsent(key, this::open);
-            session.submit(request, timeline, receivedNanos, outcome);
-            thread.attend(session);
+        Context caller = Vertx.currentContext();
+        KeySession.Outcome complete = completing(outcome);
+        KeySession.Outcome then = caller == null
+                ? complete
+                : (response, refusal) -> caller.runOnContext(turn -> complete.accept(response, refusal));
+        threads.execute(key, (loop, sessions) -> {
+            Open open = sessions.get(key);
+            if (open == null) {
+                open = new Open(key, loop, sessions);
+                sessions.put(key, open);
+            }
+            open.session.submit(request, timeline, receivedNanos, then);
+            open.entry.attend();
         });
         return outcome;
     }
 
-    private KeySession open(Key key) {
-        return new KeySession(key, thread.network(), Clock.SYSTEM, gateways, () -> thread.remove(sessions.remove(key)));
+    static KeySession.Outcome completing(CompletableFuture<Response> outcome) {
+        return (response, refusal) -> {
+            if (refusal == null) {
+                outcome.complete(response);
+            } else {
+                outcome.completeExceptionally(refusal);
+            }
+        };
+    }
+
+    private final class Open {
+        final KeySession session;
+        final Timetable.Entry entry;
+
+        Open(Key key, DutyLoop loop, Map<Key, Open> sessions) {
+            session = new KeySession(
+                    key,
+                    loop.network(),
+                    Clock.SYSTEM,
+                    gateways,
+                    this::attend,
+                    () -> sessions.remove(key).entry.remove());
+            entry = loop.add(session);
+        }
+
+        private void attend() {
+            entry.attend();
+        }
     }
 }

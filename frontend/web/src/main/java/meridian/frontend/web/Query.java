@@ -3,12 +3,13 @@ package meridian.frontend.web;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import meridian.client.Decimals;
 
 /**
@@ -26,9 +27,23 @@ final class Query {
 
     final long receivedNanos = System.nanoTime();
 
-    private final Map<String, String> values = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    private final Set<String> unread = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    private final Set<String> ambiguous = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    /** Most names differ in length, which is far quicker to compare. */
+    private static final Comparator<String> IN_ANY_CASE = (one, other) -> one.length() != other.length()
+            ? one.length() - other.length()
+            : one.equals(other) ? 0 : one.compareToIgnoreCase(other);
+
+    private static final class Parameter {
+        final String value;
+        boolean isRead;
+        boolean isAmbiguous;
+
+        Parameter(String value) {
+            this.value = value;
+        }
+    }
+
+    private final Map<String, Parameter> byName = new TreeMap<>(IN_ANY_CASE);
+    private int unread;
 
     /** A blank value counts as none. */
     Query(Iterable<? extends Map.Entry<String, ?>> parameters) {
@@ -70,17 +85,23 @@ final class Query {
 
     private void add(String name, String value) {
         if (!value.isEmpty()) {
-            unread.add(name);
-            if (!values.computeIfAbsent(name, first -> value).equals(value)) {
-                ambiguous.add(name);
+            Parameter earlier = byName.putIfAbsent(name, new Parameter(value));
+            if (earlier == null) {
+                unread++;
+            } else {
+                earlier.isAmbiguous |= !earlier.value.equals(value);
             }
         }
     }
 
     /** To be called before the request has any effect, and before it is answered. */
     void refuseUnread() {
-        if (!unread.isEmpty()) {
-            throw Refusal.badParameter("this venue does not take " + String.join(" or ", unread) + " in this request");
+        if (unread > 0) {
+            String names = byName.keySet().stream()
+                    .filter(name -> !byName.get(name).isRead)
+                    .sorted(String.CASE_INSENSITIVE_ORDER)
+                    .collect(Collectors.joining(" or "));
+            throw Refusal.badParameter("this venue does not take " + names + " in this request");
         }
     }
 
@@ -93,15 +114,17 @@ final class Query {
 
     /** That does not count as reading it. */
     boolean has(String name) {
-        return values.containsKey(name);
+        return byName.containsKey(name);
     }
 
     String text(String name) {
-        if (!has(name) || ambiguous.contains(name)) {
-            throw Refusal.badParameter(name + (has(name) ? " is given twice" : " is missing"));
+        Parameter parameter = byName.get(name);
+        if (parameter == null || parameter.isAmbiguous) {
+            throw Refusal.badParameter(name + (parameter != null ? " is given twice" : " is missing"));
         }
-        unread.remove(name);
-        return values.get(name);
+        unread -= parameter.isRead ? 0 : 1;
+        parameter.isRead = true;
+        return parameter.value;
     }
 
     String text(String name, String otherwise) {

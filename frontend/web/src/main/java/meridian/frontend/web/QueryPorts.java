@@ -7,6 +7,7 @@ import meridian.client.query.GuestQueries;
 import meridian.client.query.QueryClient;
 import meridian.client.query.QueryException;
 import meridian.client.query.SharedQueries;
+import meridian.client.shared.DutyLoop;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 
@@ -43,13 +44,13 @@ final class QueryPorts implements Runnable {
     }
 
     /** Keys ask the ports for market data only while these are silent. */
-    GuestQueries.Route route(VenueThread thread) {
+    GuestQueries.Route route(DutyLoop thread) {
         SharedQueries feeds = share(thread, login.feeds());
         SharedQueries queries = login.queries().isEmpty() ? feeds : share(thread, login.queries());
         return new GuestQueries.Route(() -> areSilent() ? feeds : queries, login.networks());
     }
 
-    private SharedQueries share(VenueThread thread, List<InetSocketAddress> frontEnds) {
+    private SharedQueries share(DutyLoop thread, List<InetSocketAddress> frontEnds) {
         return thread.start(turn -> new SharedQueries(
                 thread.network(), Clock.SYSTEM, frontEnds, login.sessionId(), login.password(), turn));
     }

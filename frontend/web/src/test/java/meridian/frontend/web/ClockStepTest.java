@@ -46,6 +46,7 @@ class ClockStepTest implements ClientNetwork, Clock {
             this,
             this,
             List.of(InetSocketAddress.createUnresolved("orders", 1)),
+            () -> {},
             () -> {});
     private final Link link = (Link) Proxy.newProxyInstance(
             Link.class.getClassLoader(), new Class<?>[] {Link.class}, (proxy, method, arguments) -> {
@@ -79,7 +80,11 @@ class ClockStepTest implements ClientNetwork, Clock {
     private CompletableFuture<Response> orderSignedAt(long millis) {
         CompletableFuture<Response> outcome = new CompletableFuture<>();
         Keyring.Signed signed = new Keyring.Signed(null, "0123456789abcdef", millis);
-        session.submit(OrderRequests.once(signed, WrongClockTest.order()), TimelineName.NONE, nowNanos, outcome);
+        session.submit(
+                OrderRequests.once(signed, WrongClockTest.order()),
+                TimelineName.NONE,
+                nowNanos,
+                KeySessions.completing(outcome));
         for (; !outcome.isDone(); nowNanos += MILLISECONDS.toNanos(1)) {
             session.doWork(nowNanos);
             poll(0);

@@ -6,6 +6,7 @@ import java.util.List;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.ReplicaPair;
 import meridian.frontend.clearing.Clearing;
+import meridian.frontend.clearing.FixPort;
 import meridian.frontend.common.ClientPort;
 import meridian.frontend.common.FrontEnd;
 import meridian.frontend.feeds.Feeds;
@@ -69,9 +70,8 @@ final class ScriptedFrontEnd implements Clock {
             case QUERIES -> new QueryFrontEnd(node, network, delivery);
             default ->
                 new Clearing(
-                        node,
+                        new FixPort(node, delivery),
                         network,
-                        delivery,
                         Stubs.ingress(this::offer, () -> uncommittedBytes, () -> network.bytesPerStep > 0));
         };
     }

@@ -67,8 +67,11 @@ public final class WebCommand extends ClusterCommand {
     @Option(names = "--connections", paramLabel = "N", description = "For each address. Default: ${DEFAULT-VALUE}.")
     private int connections = 100;
 
-    @Option(names = "--threads", paramLabel = "N", description = "That serve connections. Default: ${DEFAULT-VALUE}.")
-    private int threads = 4;
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "That serve connections. Default: three for every four processors, from 4 to 8.")
+    private int threads = Math.max(4, Math.min(8, Runtime.getRuntime().availableProcessors() * 3 / 4));
 
     // For 'up'. It is written once every book is served.
     @Option(names = "--address-file", hidden = true)
