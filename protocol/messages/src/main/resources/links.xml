@@ -102,6 +102,7 @@
   <sbe:message name="Audience" id="30" description="Comes first, and says whose output is wanted">
     <field name="audience" id="1" type="int32"/>
     <field name="startSecret" id="2" type="int32"/>
+    <field name="compares" id="3" type="uint8" description="1 if it passes on uncertified output only when two witnesses have sent the same chain value"/>
   </sbe:message>
   <sbe:message name="Ping" id="31"/>
   <sbe:message name="Question" id="32" description="The topic says what the body is">
@@ -120,6 +121,8 @@
     <field name="timelineId" id="4" type="int64" description="That of the last of these records"/>
     <field name="timelineFirstSequence" id="5" type="int64"/>
     <field name="timelineStartedNanos" id="6" type="int64"/>
+    <field name="uncertified" id="7" type="int64" description="How many of the last records up to 'through' are not certified. Only one of two or three witnesses sends any"/>
+    <field name="chain" id="8" type="int64" description="If there are any, the sender's chain value at 'through', or 0"/>
   </sbe:message>
   <sbe:message name="Pong" id="35">
     <field name="appliedByRisk" id="1" type="int64"/>

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Network;
@@ -21,6 +22,9 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** The port on which one of a replica's roles serves front ends. */
 public final class Outlets implements LinkHandler, AutoCloseable {
+    /** In place of a chain value that is no longer kept. */
+    public static final long NO_CHAIN = 0;
+
     /** Decides whether a link that has greeted is served. */
     public interface Admission {
         boolean admits(Link link, int audience, int startSecret);
@@ -31,7 +35,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
         public static final Timeline NONE = new Timeline(0, 0, 0);
     }
 
-    private final LongSupplier certified;
+    private final LongSupplier released;
     private final LongSupplier venueNanos;
     private final Consumer<Question> questions;
     private final List<Outlet> all = new ArrayList<>();
@@ -41,6 +45,8 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     private final Frame received = new Frame();
     private final AutoCloseable listener;
 
+    private LongSupplier certified;
+    private LongUnaryOperator chains = sequence -> NO_CHAIN;
     private Admission admission = (link, audience, startSecret) -> true;
     private LongConsumer firstInCycle = nowNanos -> {};
     private LongSupplier appliedByRisk = () -> 0;
@@ -49,15 +55,16 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     private LongSupplier haltedAt = () -> 0;
     private boolean closed;
 
-    /** @param certified the role has had all output up to this number, and none beyond */
+    /** @param released the role has had all output up to this number, and none beyond */
     public Outlets(
             Network network,
             InetSocketAddress address,
-            LongSupplier certified,
+            LongSupplier released,
             LongSupplier venueNanos,
             Consumer<Question> questions) {
         this.network = network;
-        this.certified = certified;
+        this.released = released;
+        certified = released;
         this.venueNanos = venueNanos;
         this.questions = questions;
         listener = network.listen(address, Wire.PEER, this);
@@ -66,6 +73,22 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     /** For a role whose audiences each belong to one front end. */
     public void admitOnly(Admission chosen) {
         admission = chosen;
+    }
+
+    /** For a role that takes output before it is certified, which it may do only while {@link #allCompare}. */
+    public void proveOutputBy(LongSupplier certifiedThrough, LongUnaryOperator chainAt) {
+        certified = certifiedThrough;
+        chains = chainAt;
+    }
+
+    /** Front ends of release 0.5.0 and before do not: they pass on whatever comes. */
+    public boolean allCompare() {
+        for (int index = 0; index < all.size(); index++) {
+            if (!all.get(index).compares()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** For a role whose front ends admit orders. They are told in the answers to their pings. */
@@ -164,7 +187,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
 
     private void admit(Link link, AudienceDecoder wanted) {
         if (admission.admits(link, wanted.audience(), wanted.startSecret())) {
-            Outlet outlet = new Outlet(this, link, wanted.audience(), wanted.startSecret());
+            Outlet outlet = new Outlet(this, link, wanted.audience(), wanted.startSecret(), wanted.compares() != 0);
             link.attach(outlet);
             all.add(outlet);
             byAudience
@@ -192,6 +215,14 @@ public final class Outlets implements LinkHandler, AutoCloseable {
         closed = true;
         CloseHelper.close(listener);
         all.forEach(Outlet::close);
+    }
+
+    long released() {
+        return released.getAsLong();
+    }
+
+    long chainAt(long sequence) {
+        return chains.applyAsLong(sequence);
     }
 
     long certified() {

@@ -3,6 +3,7 @@ package meridian.replica;
 import meridian.core.ChainListener;
 import meridian.core.Core;
 import meridian.core.wire.Publisher;
+import meridian.delivery.Outlets;
 import meridian.platform.Miniature;
 import meridian.protocol.OutputHandler;
 import meridian.replica.archive.ArchiveWriter;
@@ -38,8 +39,11 @@ final class Publishing implements ArchiveWriter.LastRecord {
         this.summary = summary;
         toRoles = output::toRoles;
         publisher = core.publisher();
-        chains = new ChainHistory(CHAINS_KEPT, core.sequence(), core.chain());
-        standing = new Standing(core.sequence(), core.timeNanos());
+        ChainHistory history = new ChainHistory(CHAINS_KEPT, core.sequence(), core.chain());
+        chains = history;
+        // Not by way of this object, which refers to the core.
+        standing =
+                new Standing(core.sequence(), core.timeNanos(), sequence -> history.atOr(sequence, Outlets.NO_CHAIN));
         last = start;
         runningSeconds = core.control().storage().runningSeconds();
     }

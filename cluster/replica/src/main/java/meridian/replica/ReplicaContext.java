@@ -34,11 +34,21 @@ public interface ReplicaContext {
 
     /**
      * A majority of witnesses agrees with this replica up to here, and the role has had all output up to here. Outside
-     * {@code onOutput} it has had none of a later record.
+     * {@code onOutput} it has had none of a later record, unless it {@linkplain Role#takesUncertified takes that}.
      */
     long certified();
 
-    /** The venue time of about the record {@link #certified()}. It never goes back. */
+    /** The role has had all output up to here. Outside {@code onOutput} it has had none of a later record. */
+    default long released() {
+        return certified();
+    }
+
+    /** This replica's chain value at a record that has lately been released. */
+    default long chainAt(long sequence) {
+        return Outlets.NO_CHAIN;
+    }
+
+    /** The venue time of about the record {@link #released()}. It never goes back. */
     long venueNanos();
 
     /** Whether the replica has heard from the witnesses lately and is close behind the head of the sequence. */

@@ -18,6 +18,14 @@ public interface Role extends OutputHandler, AutoCloseable {
     @Override
     default void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {}
 
+    /**
+     * Whether a witness may give it output a moment before that is certified, because it only passes that to front ends which compare
+     * witnesses themselves. Looks are still answered only once their record is certified. It is asked in each cycle.
+     */
+    default boolean takesUncertified() {
+        return false;
+    }
+
     /** Once in each duty cycle, after that cycle's output: the time to flush. Returns the work done. */
     int poll(long nowNanos);
 

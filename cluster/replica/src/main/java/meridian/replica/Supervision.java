@@ -61,7 +61,6 @@ final class Supervision {
         }
         flow.poll(agreement.mayWaitForWitnesses(nowNanos));
         long head = Math.max(parts.relays.head(), parts.coreThread.head());
-        parts.poison.onApplied(follower.applied());
         agreement.poll(nowNanos, head, flow.isHalfFullOfUncertified());
         long idleNanos = Math.min(flow.idleNanos(), agreement.idleNanos());
         if (parts.poison.poll()) {

@@ -119,6 +119,11 @@ final class ResponseRouter implements Role {
     }
 
     @Override
+    public boolean takesUncertified() {
+        return frontEnds != null && frontEnds.outlets().allCompare();
+    }
+
+    @Override
     public int poll(long nowNanos) {
         abandoned.poll(nowNanos);
         awaited.poll();
@@ -155,6 +160,7 @@ final class ResponseRouter implements Role {
                                 AccountResponses.TOPIC,
                                 question -> followed.onQuestion(question)));
                 followed = new FollowedAccounts(replica, frontEnds);
+                frontEnds.outlets().proveOutputBy(replica::certified, replica::chainAt);
                 frontEnds.outlets().admitOnly(new Greetings(replica.node()));
                 frontEnds.outlets().tellWhatRiskHasApplied(replica::appliedByRisk);
                 frontEnds.outlets().tellWhetherDisksAreFull(replica::disksAreFull);

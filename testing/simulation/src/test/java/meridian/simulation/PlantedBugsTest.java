@@ -35,6 +35,14 @@ class PlantedBugsTest {
                 "is not"),
         ONE_WITNESS_IS_ENOUGH(
                 "cluster/replica", "replica/certify/Certifier", "votes >= majority()", "votes >= 1", "wrong chain"),
+        DESK_TRUSTS_ONE_WITNESS(
+                "cluster/delivery",
+                "delivery/Ballot",
+                "prove(through - output.uncertified())",
+                "prove(through)",
+                "two witnesses"),
+        CHAINS_NOT_COMPARED(
+                "cluster/delivery", "delivery/Ballot", " && votes.getLong(at + 1) == chain", "", "two copies"),
         REQUESTS_NOT_DEDUPLICATED(
                 "cluster/sequencer",
                 "sequencer/numbering/Numbering",

@@ -164,6 +164,10 @@ public final class Certifier implements StreamTail.AttestationHandler {
     }
 
     private int majority() {
+        return majorityOf(witnesses);
+    }
+
+    public static int majorityOf(int[] witnesses) {
         return witnesses.length / 2 + 1;
     }
 

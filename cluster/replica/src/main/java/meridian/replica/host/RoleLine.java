@@ -15,6 +15,8 @@ public final class RoleLine {
 
     private volatile long openedAfter;
     private volatile Pace pace = Pace.ATTENTIVE;
+    private volatile boolean runsAhead;
+    private volatile boolean isAhead;
 
     RoleLine(Standing standing, OutputRing ring, Network roleThread) {
         this.standing = standing;
@@ -60,7 +62,7 @@ public final class RoleLine {
 
     /** A role that is closed has output to skip whether or not any is certified. */
     public void onApplied() {
-        if (ring.isFillingUp() && looks == null) {
+        if (looks == null ? ring.isFillingUp() : runsAhead && ring.hasUntaken() && standing.attestable() > 0) {
             roleThread.wakeUp();
         }
     }
@@ -71,7 +73,7 @@ public final class RoleLine {
         if (open == null || (pace == Pace.BATCHING && !ring.isFillingUp())) {
             return;
         }
-        if (pace == Pace.ASLEEP || ring.hasUntaken() || open.nextAnswer() != null) {
+        if (pace == Pace.ASLEEP || isAhead || ring.hasUntaken() || open.nextAnswer() != null) {
             roleThread.wakeUp();
         }
     }
@@ -86,6 +88,12 @@ public final class RoleLine {
         if (pace != newPace) {
             pace = newPace;
         }
+    }
+
+    /** Whether the role takes output that is not certified, and whether it has some, so that its front ends may be waiting for proof. */
+    void setAhead(boolean takesIt, boolean hasSome) {
+        runsAhead = takesIt;
+        isAhead = hasSome;
     }
 
     Pace pace() {

@@ -1,8 +1,10 @@
 package meridian.replica.host;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import meridian.core.view.TimelineView;
 import meridian.delivery.Outlets.Timeline;
+import meridian.platform.Miniature;
 
 /**
  * How far one core has got, for all of the replica's threads. Each field has one writer. Whoever reads a number here also sees
@@ -10,9 +12,14 @@ import meridian.delivery.Outlets.Timeline;
  * keeps no abandoned core in memory.
  */
 public final class Standing {
+    /** A witness that is further ahead has nobody to agree with just now. This also bounds what front ends must hold. */
+    private static final int MOST_RECORDS_AHEAD = Miniature.size(1_024, 32);
+
+    private final LongUnaryOperator chains;
     private volatile long applied;
     private volatile long appliedNanos;
     private volatile long certified;
+    private volatile long witnessAfter = Long.MAX_VALUE;
     private volatile boolean live;
     private volatile boolean current;
     private volatile boolean seesLate;
@@ -23,7 +30,9 @@ public final class Standing {
     private volatile long haltedAt;
     private volatile RuntimeException failure;
 
-    public Standing(long sequence, long timeNanos) {
+    /** @param chains the chain value at a record that has been applied, for any thread */
+    public Standing(long sequence, long timeNanos, LongUnaryOperator chains) {
+        this.chains = chains;
         applied = sequence;
         appliedNanos = timeNanos;
         certified = sequence;
@@ -75,6 +84,29 @@ public final class Standing {
 
     public long certified() {
         return certified;
+    }
+
+    /**
+     * For the core's thread, before that record is published.
+     *
+     * @param oneMoreIsAMajority whether this replica is a witness from that record on, and makes a majority with any other
+     */
+    public void onWitnesses(long sequence, boolean oneMoreIsAMajority) {
+        witnessAfter = oneMoreIsAMajority ? sequence : Long.MAX_VALUE;
+    }
+
+    /**
+     * How far this replica's word and one more witness's would prove its output. As for the {@code Certifier}, new witnesses count only
+     * once the change is certified.
+     */
+    long attestable() {
+        long newest = applied; // First, so that any change up to it is seen.
+        long agreed = certified;
+        return agreed >= witnessAfter && newest - agreed <= MOST_RECORDS_AHEAD ? newest : 0;
+    }
+
+    long chainAt(long sequence) {
+        return chains.applyAsLong(sequence);
     }
 
     /** Whether the roles may be open. */

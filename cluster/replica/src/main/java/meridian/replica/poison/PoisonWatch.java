@@ -67,6 +67,7 @@ public final class PoisonWatch {
         doubted.addAll(poisoned.keySet());
         doubted.addAll(rejected);
         gate = new RecordGate(core, doubted, rejected, timelineAt);
+        gate.noteProgressIn(lives::onApplied);
         return gate;
     }
 
@@ -110,11 +111,6 @@ public final class PoisonWatch {
 
     private boolean hasNeverApplied(long sequence) {
         return sequence >= unreachedByEarlierLives && sequence > highestApplied;
-    }
-
-    /** Before this replica attests it, or counts its own word on it. */
-    public void onApplied(long sequence) {
-        lives.onApplied(sequence);
     }
 
     /** For while there is a core. Returns whether there is more to do at once, for this thread or the core's. */

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * How far each of a replica's last processes on this boot has got. One that died before it came to a poisoned record has left no other
- * sign that it never attested that. For the replica's thread.
+ * sign that it never attested that.
  */
 final class RecentLives {
     private static final int LIVES = 64;
@@ -44,7 +44,7 @@ final class RecentLives {
         }
     }
 
-    /** Before anybody hears of it. */
+    /** For the core's thread, before anybody hears of it. */
     void onApplied(long sequence) {
         if (sequence > words.getLong(appliedAt(life))) {
             words.putLongRelease(appliedAt(life), sequence);
@@ -54,7 +54,9 @@ final class RecentLives {
     /** Whether all those are known, and no process from the first of them on has applied the record. */
     boolean stayedBefore(long sequence, Set<Integer> incarnations) {
         Set<Integer> unknown = new HashSet<>(incarnations);
-        for (long each = life; each >= 0 && each > life - LIVES && words.getLong(appliedAt(each)) < sequence; each--) {
+        for (long each = life;
+                each >= 0 && each > life - LIVES && words.getLongVolatile(appliedAt(each)) < sequence;
+                each--) {
             unknown.remove((int) words.getLong(incarnationAt(each)));
         }
         return unknown.isEmpty();

@@ -5,6 +5,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import meridian.core.Core;
@@ -18,6 +19,7 @@ public final class RecordGate {
     private final Set<Long> rejected;
     private final Votes votes;
     private long nextDoubted;
+    private LongConsumer progress = sequence -> {};
 
     private volatile long clearedThrough;
     private volatile long waitingAt;
@@ -38,6 +40,15 @@ public final class RecordGate {
         witnesses = core.control().witnesses();
         votes = new Votes(core.sequence(), witnesses, timelineAt);
         nextDoubted = doubtedAfter(core.sequence());
+    }
+
+    void noteProgressIn(LongConsumer note) {
+        progress = note;
+    }
+
+    /** Before any other thread has the record, since that may attest it at once. */
+    public void onDecided(long sequence) {
+        progress.accept(sequence);
     }
 
     /** Whether the core may have this record, which is its next. */

@@ -64,7 +64,7 @@ public final class FrontEnds {
         outlets = new Outlets(
                 replica.network(),
                 replica.node().config().serviceAddress(role),
-                replica::certified,
+                replica::released,
                 replica::venueNanos,
                 this::onQuestion);
         passwords = new PasswordChecks(task -> replica.node().background().execute(task), outlets::post);

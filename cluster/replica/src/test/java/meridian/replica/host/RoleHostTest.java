@@ -59,7 +59,7 @@ class RoleHostTest {
     }
 
     private static RoleLine open(RoleHost host) {
-        Standing standing = new Standing(5, 0);
+        Standing standing = new Standing(5, 0, sequence -> 0);
         standing.setLive(true);
         RoleLine line = host.attach(standing);
         host.doWork(0);
