@@ -162,7 +162,7 @@ final class Cores {
                 lines.stream().map(RoleLine::ring).toList(),
                 parts.snapshotting == null ? null : parts.snapshotting.begin(follower));
         parts.status.enter(ReplicaState.CATCHING_UP);
-        parts.coreThread.follow(follower, lines);
+        parts.coreThread.follow(follower, life.flow(), lines);
     }
 
     void skipTo(SavedState later) {

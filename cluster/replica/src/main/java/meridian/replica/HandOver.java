@@ -51,6 +51,10 @@ public final class HandOver<T> {
         return emptied == filled ? null : slots.get((int) (emptied % SLOTS));
     }
 
+    int waiting() {
+        return (int) (filled - emptied);
+    }
+
     /** Returns whether the core's thread may have found no slot, and so must be woken. */
     @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.
     public boolean onEmptied() {

@@ -14,6 +14,7 @@ import meridian.replica.lineage.Stamp;
 /**
  * The second half of applying a record, on the replica's thread: it hashes what the core has decided, extends the chain, and hands
  * the output on. That thread had to be woken to attest in any case, so an order waits for no further thread ({@code journal/330}).
+ * {@link OutputFlow} may let the core's thread publish a small batch itself.
  */
 final class Publishing implements ArchiveWriter.LastRecord {
     private static final int CHAINS_KEPT = Miniature.size(1 << 22, 1 << 12);
@@ -52,7 +53,7 @@ final class Publishing implements ArchiveWriter.LastRecord {
     boolean publish() {
         boolean madeRoom = false;
         long bytes = 0;
-        for (Batch batch = batches.toEmpty(); batch != null; batch = batches.toEmpty()) {
+        for (Batch batch = batches.toEmpty(); batch != null && open == null; batch = batches.toEmpty()) {
             if (bytes > 0 && output.hasEnoughForOneCycle(bytes + batch.transcribedBytes)) {
                 break;
             }
@@ -73,6 +74,10 @@ final class Publishing implements ArchiveWriter.LastRecord {
 
     boolean hasMore() {
         return batches.toEmpty() != null;
+    }
+
+    boolean hasOnlyOne() {
+        return batches.waiting() == 1;
     }
 
     /** The chain comes last: once it is out, its records may be certified at any moment. */

@@ -205,6 +205,10 @@ final class Supervision {
         return follower;
     }
 
+    OutputFlow flow() {
+        return flow;
+    }
+
     Agreement agreement() {
         return agreement;
     }

@@ -15,7 +15,7 @@ public final class RoleLine {
 
     private volatile long openedAfter;
     private volatile Pace pace = Pace.ATTENTIVE;
-    private volatile boolean runsAhead;
+    private volatile boolean takesUncertified;
     private volatile boolean isAhead;
 
     RoleLine(Standing standing, OutputRing ring, Network roleThread) {
@@ -46,7 +46,7 @@ public final class RoleLine {
         return true;
     }
 
-    /** For the replica's thread, like the next two. Returns whether output still waits for the role to make room. */
+    /** For the thread that publishes, like the next. Returns whether output still waits for the role to make room. */
     public boolean refill() {
         if (!ring.overflows()) {
             return false;
@@ -62,9 +62,14 @@ public final class RoleLine {
 
     /** A role that is closed has output to skip whether or not any is certified. */
     public void onApplied() {
-        if (looks == null ? ring.isFillingUp() : runsAhead && ring.hasUntaken() && standing.attestable() > 0) {
+        if (looks == null ? ring.isFillingUp() : ring.hasUntaken() && runsAhead()) {
             roleThread.wakeUp();
         }
+    }
+
+    /** For any thread. Whether the role would take what has been applied just now, certified or not. */
+    public boolean runsAhead() {
+        return takesUncertified && standing.attestable() > 0;
     }
 
     /** Once more has been certified. */
@@ -92,7 +97,7 @@ public final class RoleLine {
 
     /** Whether the role takes output that is not certified, and whether it has some, so that its front ends may be waiting for proof. */
     void setAhead(boolean takesIt, boolean hasSome) {
-        runsAhead = takesIt;
+        takesUncertified = takesIt;
         isAhead = hasSome;
     }
 
