@@ -19,7 +19,7 @@ import meridian.replica.serve.PacedLooks;
 import meridian.replica.serve.Queries;
 import org.agrona.DirectBuffer;
 
-/** Sends every instrument's certified feed to the front ends, and reads books for them. It answers queries too, for when no risk replica does. */
+/** Sends every instrument's feed to the front ends, and reads books for them. It answers queries too, for when no risk replica does. */
 final class Publisher implements Role {
     private static final int FEED_NUMBERS_MICROS = 20;
 
@@ -49,6 +49,7 @@ final class Publisher implements Role {
                         this::answer,
                         WholeQuery.TOPIC,
                         this::answer));
+        frontEnds.outlets().proveOutputBy(replica::certified, replica::chainAt);
         operators = new PacedLooks(replica);
         // This may be a witness, so traders' queries share the time that their reading of books has.
         queries = new Queries(frontEnds, looks, looks, operators);
@@ -58,6 +59,12 @@ final class Publisher implements Role {
     public void onOutput(Channel channel, int instrumentId, long number, DirectBuffer message, int offset, int length) {
         display.onFeed(instrumentId, message, offset);
         frontEnds.outlets().sendToAll(instrumentId, number, message, offset, length);
+    }
+
+    /** As the gateway does, or traders would hear of their own fills a hop before everybody else. */
+    @Override
+    public boolean takesUncertified() {
+        return frontEnds.outlets().allCompare();
     }
 
     @Override

@@ -62,7 +62,7 @@ public final class RoleLine {
 
     /** A role that is closed has output to skip whether or not any is certified. */
     public void onApplied() {
-        if (looks == null ? ring.isFillingUp() : ring.hasUntaken() && runsAhead()) {
+        if (looks == null ? ring.isFillingUp() : pace != Pace.BATCHING && ring.hasUntaken() && runsAhead()) {
             roleThread.wakeUp();
         }
     }
