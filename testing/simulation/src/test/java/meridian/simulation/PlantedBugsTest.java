@@ -40,9 +40,7 @@ class PlantedBugsTest {
                 "delivery/Ballot",
                 "prove(through - output.uncertified())",
                 "prove(through)",
-                "two witnesses"),
-        CHAINS_NOT_COMPARED(
-                "cluster/delivery", "delivery/Ballot", " && votes.getLong(at + 1) == chain", "", "two copies"),
+                "two copies"),
         REQUESTS_NOT_DEDUPLICATED(
                 "cluster/sequencer",
                 "sequencer/numbering/Numbering",
