@@ -156,7 +156,7 @@ function signed(path, body, { key, secret } = keys.bob, time = Date.now()) {
 async function mistakes() {
   await assert.rejects(bob.createOrder(SPOT, 'limit', 'sell', 50, 61_000), ccxt.InsufficientFunds);
   await assert.rejects(bob.createOrder(SPOT, 'limit', 'buy', 0.1, 90_000), ccxt.InvalidOrder);
-  await assert.rejects(bob.createOrder(PERPETUAL, 'limit', 'buy', 0.1, 59_000, { stopLoss: 58_000 }), /does not take stopLoss/);
+  await assert.rejects(bob.createOrder('BTC/USD', 'limit', 'buy', 0.1, 59_000, { stopLoss: 58_000 }), /does not take .*stopLoss/);
 
   const order = '{"category":"spot","symbol":"BTC-USD","side":"Buy","orderType":"Limit","qty":0.1,"price":59000.07}';
   const request = signed('create', order);

@@ -3,6 +3,7 @@ package meridian.client;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
+import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.Side;
@@ -119,6 +120,15 @@ public record Order(
         // The venue refuses either extreme, whereas it would take 0 for no expiry.
         return with(
                 extended.withExpiry(Math.max(1, TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time)))));
+    }
+
+    /** For a stop on a perpetual. It becomes reduce-only, and is cancelled when the present position is closed or changes sides. */
+    public Order endingWithPosition() {
+        return attachedTo(Attachment.Position);
+    }
+
+    Order attachedTo(Attachment what) {
+        return reduceOnly().with(extended.withAttachment(what));
     }
 
     private Order with(ExtendedTerms terms) {

@@ -79,6 +79,10 @@ public record RejectionText(
             case WouldTake -> say.apply("the price is %s, and the other side's best is %s", price);
             case WouldTrigger -> say.apply("the trigger of %s has been reached already, by a price of %s", price);
             case TooManyStops -> say.apply("%s would be waiting on this book, and the most is %s", Long::toString);
+            case InvalidLeverage ->
+                say.apply(
+                        "the leverage is %s, and the nearest that is allowed is %s",
+                        hundredths -> Decimals.format(hundredths, 2));
             case DuplicateTag -> say.apply("order %s of session %s has it", Long::toString);
             case StaleAmendment -> say.apply("it was to follow amendment %s, but there have been %s", Long::toString);
             case MarginStepTooLarge ->

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import meridian.client.Response.QuoteAccepted.Result;
 import meridian.protocol.Envelope;
 import meridian.protocol.Quotes;
+import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.BalanceChangedDecoder;
 import meridian.protocol.sbe.DoneDecoder;
 import meridian.protocol.sbe.DoneForOrderDecoder;
@@ -85,7 +86,8 @@ public final class Responses {
                                 fields.quoteAmount(),
                                 new Trigger(fields.triggerKind(), fields.triggerSource(), fields.triggerPrice()),
                                 fields.pairedWith(),
-                                fields.expiresAt()));
+                                fields.expiresAt(),
+                                fields.attachTo() == Attachment.NULL_VAL ? Attachment.None : fields.attachTo()));
             }
             case DoneForOrderDecoder.TEMPLATE_ID -> {
                 var fields = new DoneForOrderDecoder().wrapAndApplyHeader(message, offset, sbe);

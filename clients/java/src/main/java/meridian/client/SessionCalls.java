@@ -3,6 +3,8 @@ package meridian.client;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -113,35 +115,46 @@ final class SessionCalls implements SessionListener, Duty {
 
     /** @param encode writes a header and request at the start of a zeroed buffer */
     <T extends Response> CompletableFuture<T> call(Class<T> outcomeType, Consumer<UnsafeBuffer> encode) {
+        return callInARow(outcomeType, List.of(encode)).get(0);
+    }
+
+    /** No other thread's request comes between them. */
+    <T extends Response> List<CompletableFuture<T>> callInARow(
+            Class<T> outcomeType, List<Consumer<UnsafeBuffer>> encoders) {
         long madeNanos = System.nanoTime();
-        UnsafeBuffer request = new UnsafeBuffer(new byte[MAX_ENCODED_BYTES]);
-        encode.accept(request);
-        int length = Envelope.HEADER_BYTES
-                + new MessageHeaderDecoder().wrap(request, 0).blockLength();
+        List<Call> calls = new ArrayList<>(encoders.size());
+        List<CompletableFuture<T>> results = new ArrayList<>(encoders.size());
+        for (Consumer<UnsafeBuffer> encode : encoders) {
+            UnsafeBuffer request = new UnsafeBuffer(new byte[MAX_ENCODED_BYTES]);
+            encode.accept(request);
+            int length = Envelope.HEADER_BYTES
+                    + new MessageHeaderDecoder().wrap(request, 0).blockLength();
+            CompletableFuture<Response> outcome = new CompletableFuture<>();
+            CompletableFuture<T> typed = outcome.thenApply(outcomeType::cast);
+            // The caller may complete its own future, say for a timeout, and that is no outcome.
+            calls.add(new Call(
+                    request,
+                    length,
+                    madeNanos,
+                    outcome,
+                    CompletableFuture.allOf(outcome, typed.handle((response, failure) -> null))));
+            results.add(typed);
+        }
         if (!group.isItsThread()) {
-            room.acquireUninterruptibly();
-        } else if (!room.tryAcquire()) {
+            room.acquireUninterruptibly(calls.size());
+        } else if (!room.tryAcquire(calls.size())) {
             throw new IllegalStateException("a callback cannot wait for room among " + MAX_OUTSTANDING + " requests");
         }
-        CompletableFuture<Response> outcome = new CompletableFuture<>();
-        CompletableFuture<T> typed = outcome.thenApply(outcomeType::cast);
-        // The caller may complete its own future, say for a timeout, and that is no outcome.
-        Call call = new Call(
-                request,
-                length,
-                madeNanos,
-                outcome,
-                CompletableFuture.allOf(outcome, typed.handle((response, failure) -> null)));
         synchronized (unsent) {
-            unsent.add(call);
-            newest = call.handled();
+            unsent.addAll(calls);
+            newest = calls.get(calls.size() - 1).handled();
         }
         if (ending == null) {
             askForTurn();
         } else {
             abandon(unsent);
         }
-        return typed;
+        return results;
     }
 
     /** Outcomes come in order, so the newest is the last. */

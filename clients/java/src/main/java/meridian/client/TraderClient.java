@@ -6,19 +6,25 @@ import static meridian.client.FieldValues.int16;
 import static meridian.client.FieldValues.millis;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.CancelAfterEncoder;
 import meridian.protocol.sbe.CancelOrderEncoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.MarginMode;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.MoveFundsEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
 import meridian.protocol.sbe.ReplaceStopEncoder;
+import meridian.protocol.sbe.SetLeverageEncoder;
 import meridian.protocol.sbe.SetProtectionEncoder;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A trader's session, for any thread. Each request is sent at once, in order, and executes exactly once however many
@@ -26,6 +32,8 @@ import meridian.protocol.sbe.SetProtectionEncoder;
  * SessionException}. Futures and the listener are called on the client's own thread, which they must not block.
  */
 public final class TraderClient implements AutoCloseable {
+    private static final int MOST_STOPS = 4;
+
     private final SessionCalls session;
 
     private TraderClient(SessionCalls session) {
@@ -53,20 +61,79 @@ public final class TraderClient implements AutoCloseable {
 
     /** Its fills follow the acceptance, at the listener. */
     public CompletableFuture<Response.OrderAccepted> place(Order order) {
-        return session.call(Response.OrderAccepted.class, buffer -> {
-            new NewOrderEncoder()
-                    .wrapAndApplyHeader(buffer, 0, header())
-                    .instrumentId(int16(order.instrumentId()))
-                    .side(order.side())
-                    .orderType(order.type())
-                    .timeInForce(order.timeInForce())
-                    .selfTradeRule(order.selfTradeRule())
-                    .reduceOnly(flag(order.isReduceOnly()))
-                    .price(order.price())
-                    .quantity(order.quantity())
-                    .displayQuantity(order.displayQuantity());
-            order.extended().addTo(buffer);
-        });
+        return session.call(Response.OrderAccepted.class, buffer -> encode(order, 0, buffer));
+    }
+
+    /**
+     * Places an order on a perpetual with up to four stops on the other side, such as a take-profit and a stop-loss. They become
+     * reduce-only, are armed by the order's first fill, and end with the order or its position. If any of these is rejected, none stays.
+     *
+     * @return the order's acceptance, and then those of its stops. It fails with the rejection that caused any others
+     */
+    public CompletableFuture<List<Response.OrderAccepted>> placeWithStops(Order order, Order... stops) {
+        if (stops.length > MOST_STOPS) {
+            throw new IllegalArgumentException("an order can have " + MOST_STOPS + " stops");
+        }
+        List<Consumer<UnsafeBuffer>> requests = new ArrayList<>();
+        for (Order stop : stops) {
+            requests.add(buffer -> encode(stop.attachedTo(Attachment.Order), 0, buffer));
+        }
+        requests.add(buffer -> encode(order, stops.length, buffer));
+        List<CompletableFuture<Response.OrderAccepted>> outcomes =
+                session.callInARow(Response.OrderAccepted.class, requests);
+        return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+                .handle((all, failure) -> {
+                    List<Response.OrderAccepted> accepted = new ArrayList<>(
+                            outcomes.stream().map(CompletableFuture::join).toList());
+                    accepted.add(0, accepted.remove(stops.length));
+                    return List.copyOf(accepted);
+                });
+    }
+
+    /**
+     * On an isolated position, a lower leverage adds margin.
+     *
+     * @param hundredths from 100 to what the book allows, so 1,250 for 12.5 times
+     */
+    public CompletableFuture<Response.Done> setLeverage(int instrumentId, int hundredths) {
+        if (hundredths == 0) {
+            throw new IllegalArgumentException("a leverage cannot be 0");
+        }
+        return choose(instrumentId, hundredths, MarginMode.Unchanged);
+    }
+
+    /**
+     * The account must have no position and no order where the mode changes.
+     *
+     * @param instrumentId 0 for every perpetual, including those that are listed later
+     */
+    public CompletableFuture<Response.Done> setMarginMode(int instrumentId, MarginMode mode) {
+        return choose(instrumentId, 0, mode);
+    }
+
+    private CompletableFuture<Response.Done> choose(int instrumentId, int leverage, MarginMode mode) {
+        return session.call(
+                Response.Done.class,
+                buffer -> new SetLeverageEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .instrumentId(int16(instrumentId))
+                        .leverage(leverage)
+                        .marginMode(mode));
+    }
+
+    private static void encode(Order order, int attachedStops, UnsafeBuffer buffer) {
+        new NewOrderEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .instrumentId(int16(order.instrumentId()))
+                .side(order.side())
+                .orderType(order.type())
+                .timeInForce(order.timeInForce())
+                .selfTradeRule(order.selfTradeRule())
+                .reduceOnly(flag(order.isReduceOnly()))
+                .price(order.price())
+                .quantity(order.quantity())
+                .displayQuantity(order.displayQuantity());
+        order.extended().addTo(buffer, attachedStops);
     }
 
     public CompletableFuture<Response.OrderCancelled> cancel(long orderRef) {

@@ -17,6 +17,11 @@ public record Trigger(TriggerKind kind, TriggerSource source, long price) {
         return new Trigger(TriggerKind.TakeProfit, TriggerSource.Mark, price);
     }
 
+    /** For a market order on a perpetual. A sell waits for the mark to fall this far below its highest since, and a buy the reverse. */
+    public static Trigger trailing(long distance) {
+        return new Trigger(TriggerKind.Trailing, TriggerSource.Mark, distance);
+    }
+
     public Trigger byLastTrade() {
         return new Trigger(kind, TriggerSource.LastTrade, price);
     }

@@ -5,10 +5,12 @@ import java.util.Optional;
 import meridian.protocol.sbe.AccountReportDecoder;
 import meridian.protocol.sbe.BalanceReportDecoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.LeverageReportDecoder;
+import meridian.protocol.sbe.MarginMode;
 import meridian.protocol.sbe.PositionReportDecoder;
 import meridian.protocol.sbe.SubAccountReportDecoder;
 
-/** An account just after the record with this sequence number. Margin figures are in atoms of the margin asset. Its parent is 0 unless it is a sub-account. */
+/** An account just after the record with this sequence number. Margin figures are those of its cross pool, in atoms of the margin asset. Its parent is 0 unless it is a sub-account. */
 public record AccountStatement(
         long sequence,
         long timeNanos,
@@ -27,11 +29,40 @@ public record AccountStatement(
         List<Position> positions,
         Optional<FeeTier> feeTier,
         int parentId,
-        List<Integer> subAccountIds) {
+        List<Integer> subAccountIds,
+        List<Leverage> leverages) {
+    /** In the margin asset, the holds include the margins of isolated positions. */
     public record Balance(int assetId, long balance, long holds) {}
 
     /** Size and cost are negative for a short. Buys and sells are the quantities of open orders. */
     public record Position(int instrumentId, long size, long cost, long unrealised, long buys, long sells) {}
+
+    /**
+     * What the account has chosen for a perpetual, or with the instrument 0 for all others. The amounts are 0 unless it is isolated.
+     *
+     * @param hundredths 0 for the most that the book allows
+     */
+    public record Leverage(
+            int instrumentId,
+            MarginMode mode,
+            int hundredths,
+            long margin,
+            long equity,
+            long initialMargin,
+            long maintenanceMargin) {}
+
+    /** What holds for that perpetual, whether or not the account has chosen anything for it. */
+    public Leverage leverageOn(int instrumentId) {
+        return chosenFor(instrumentId)
+                .orElseGet(() -> new Leverage(
+                        instrumentId, chosenFor(0).map(Leverage::mode).orElse(MarginMode.Cross), 0, 0, 0, 0, 0));
+    }
+
+    private Optional<Leverage> chosenFor(int instrumentId) {
+        return leverages.stream()
+                .filter(choice -> choice.instrumentId() == instrumentId)
+                .findFirst();
+    }
 
     static AccountStatement of(Replies replies) {
         AccountReportDecoder account = replies.only(new AccountReportDecoder());
@@ -56,7 +87,8 @@ public record AccountStatement(
                 replies.all(new PositionReportDecoder(), AccountStatement::position),
                 FeeTier.allOf(replies).stream().findFirst(),
                 isSubAccount ? replies.only(new SubAccountReportDecoder()).parentId() : 0,
-                isSubAccount ? List.of() : family);
+                isSubAccount ? List.of() : family,
+                replies.all(new LeverageReportDecoder(), AccountStatement::leverage));
     }
 
     private static Balance balance(BalanceReportDecoder report) {
@@ -71,5 +103,16 @@ public record AccountStatement(
                 report.unrealised(),
                 report.buys(),
                 report.sells());
+    }
+
+    private static Leverage leverage(LeverageReportDecoder report) {
+        return new Leverage(
+                report.instrumentId(),
+                report.marginMode(),
+                report.leverage(),
+                report.margin(),
+                report.equity(),
+                report.initialMargin(),
+                report.maintenanceMargin());
     }
 }

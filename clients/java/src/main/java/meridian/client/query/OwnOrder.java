@@ -2,6 +2,7 @@ package meridian.client.query;
 
 import java.util.List;
 import meridian.client.OrderName;
+import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.OrderReportDecoder;
 import meridian.protocol.sbe.OrderStatus;
@@ -16,6 +17,8 @@ import meridian.protocol.sbe.TriggerSource;
  *
  * @param quantity the total, of which some may have been filled or cancelled
  * @param filledValue in quote atoms
+ * @param triggerPrice for a trailing stop, its distance
+ * @param trailingTrigger the price at which a trailing stop would now trigger, and otherwise 0
  * @param tag empty if it has none
  * @param sequence it stood so just after this record
  */
@@ -40,6 +43,8 @@ public record OwnOrder(
         long triggerPrice,
         long pairedWith,
         long expiresAt,
+        Attachment attachTo,
+        long trailingTrigger,
         String tag,
         long sequence) {
     static List<OwnOrder> allOf(Replies replies) {
@@ -68,6 +73,8 @@ public record OwnOrder(
                 report.triggerPrice(),
                 report.pairedWith(),
                 report.expiresAt(),
+                report.attachTo() == Attachment.NULL_VAL ? Attachment.None : report.attachTo(),
+                Math.max(0, report.trailingTrigger()),
                 report.tag(),
                 sequence);
     }

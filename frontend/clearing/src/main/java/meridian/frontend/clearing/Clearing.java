@@ -37,6 +37,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 /** One thread of the FIX 4.4 acceptor. It reports each clearing firm's fills (docs/drop-copy.md), and takes traders' orders (docs/fix.md). */
 public final class Clearing extends FrontEnd {
     private static final int VERSION_OF_ORDER_ENTRY = 4;
+    private static final int VERSION_OF_LEVERAGE = 6;
     private static final int MAX_UNCOMMITTED_BYTES = 64 << 10;
 
     /** Well within what a {@link Session} takes for a stall of its thread. */
@@ -243,6 +244,11 @@ public final class Clearing extends FrontEnd {
     /** For work that outlives its connection. It is given the time in each cycle. */
     void pollUntilDone(LongPredicate isDone) {
         finishing.add(isDone);
+    }
+
+    /** Until then the core would not count such a message as received. */
+    boolean takesLeverage() {
+        return node.finalVersion() >= VERSION_OF_LEVERAGE;
     }
 
     boolean takesOrders() {

@@ -30,6 +30,7 @@ final class OrderFields {
         honoured(Tag.SYMBOL, Tag.SECURITY_TYPE, Tag.PRODUCT, Tag.CURRENCY);
         honoured(Tag.SIDE, Tag.ORD_TYPE, Tag.PRICE, Tag.STOP_PX, Tag.ORDER_QTY, Tag.CASH_ORDER_QTY, Tag.MAX_FLOOR);
         honoured(Tag.TIME_IN_FORCE, Tag.EXPIRE_TIME, Tag.EXPIRE_DATE, Tag.EXEC_INST, Tag.POSITION_EFFECT);
+        honoured(Tag.PEG_OFFSET_VALUE, Tag.CONTINGENCY_TYPE, Tag.TOT_NO_ORDERS);
         honoured(Tag.TRIGGER_PRICE_TYPE, Tag.SELF_MATCH_PREVENTION_INSTRUCTION);
 
         // The standard header and trailer.
@@ -47,7 +48,7 @@ final class OrderFields {
         harmless(21, 12, 13, 479, 497, 635, 70, 427, 589, 590, 591);
 
         // Engines fill in a 0 for a count or an amount that does not apply. As a QtyType (854) it means units.
-        harmlessAs("0+(\\.0*)?", 78, 192, 202, 211, 218, 232, 236, 386, 389, 516, 640, 711, 849, 854, 864, 957);
+        harmlessAs("0+(\\.0*)?", 78, 192, 202, 218, 232, 236, 386, 389, 516, 640, 711, 849, 854, 864, 957);
         harmlessAs("[01]", 63); // SettlType: regular, or cash.
         harmlessAs("0", 81, 775); // ProcessCode and BookingType: regular.
         harmlessAs("N", 114, 121); // LocateReqd and ForexReq.

@@ -9,10 +9,12 @@ import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import meridian.protocol.FixedTerms;
 import meridian.protocol.fix.FixMessage;
 import meridian.protocol.fix.Tag;
+import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.SelfTradeRule;
 import meridian.protocol.sbe.TimeInForce;
@@ -32,6 +34,7 @@ final class OrderTerms {
     private static final char STOP_LIMIT = '4';
     private static final char IF_TOUCHED = 'J';
 
+    private static final char PEGGED = 'P';
     private static final char DAY = '0';
     private static final char GOOD_TILL_CANCEL = '1';
     private static final char IMMEDIATE_OR_CANCEL = '3';
@@ -42,7 +45,10 @@ final class OrderTerms {
     private static final char CLOSE = 'C';
     private static final String PARTICIPATE_DO_NOT_INITIATE = "6";
     private static final String DO_NOT_INCREASE = "E";
-    private static final Pattern EXEC_INST = Pattern.compile("[6E]( [6E])?");
+    private static final String TRAILING_STOP_PEG = "a";
+    private static final Pattern EXEC_INST = Pattern.compile("[6Ea]( [6Ea])?");
+    private static final Pattern OFFSET = Pattern.compile("-?([0-9]{1,18}(\\.[0-9]{0,18})?)");
+    private static final int MOST_STOPS = 4;
 
     final OrderType type;
     final TriggerKind triggerKind;
@@ -51,6 +57,10 @@ final class OrderTerms {
     final TimeInForce timeInForce;
     final boolean isReduceOnly;
     final long expiryNanos;
+    final Attachment attachTo;
+    final short attachedStops;
+    /** The field that has given the trigger, which for a trailing stop is a distance. */
+    final int triggerTag;
 
     /** The {@link FixedTerms} that a replace says its order does not have. */
     final long ruledOut;
@@ -73,7 +83,14 @@ final class OrderTerms {
                 ordType == LIMIT || ordType == STOP_LIMIT || (ordType == IF_TOUCHED && message.has(Tag.PRICE));
         type = isLimit ? OrderType.Limit : OrderType.Market;
         price = number(message, Tag.PRICE, isLimit);
-        trigger = number(message, Tag.STOP_PX, triggerKind != TriggerKind.None);
+        boolean trails = triggerKind == TriggerKind.Trailing;
+        triggerTag = trails ? Tag.PEG_OFFSET_VALUE : Tag.STOP_PX;
+        BigDecimal stopPrice = number(message, Tag.STOP_PX, triggerKind != TriggerKind.None && !trails);
+        BigDecimal offset = pegOffset(message);
+        require(trails == (offset.signum() > 0), Tag.PEG_OFFSET_VALUE);
+        trigger = trails ? offset : stopPrice;
+        attachTo = attachment(message, isReplace);
+        attachedStops = attachedStops(message, isReplace);
         boolean isByAmount = !isReplace && message.has(Tag.CASH_ORDER_QTY);
         amount = number(message, Tag.CASH_ORDER_QTY, isByAmount);
         quantity = number(message, Tag.ORDER_QTY, !isByAmount);
@@ -84,7 +101,8 @@ final class OrderTerms {
 
         String instructions = message.has(Tag.EXEC_INST) ? message.text(Tag.EXEC_INST) : "";
         require(instructions.isEmpty() || EXEC_INST.matcher(instructions).matches(), Tag.EXEC_INST);
-        isReduceOnly = closes(message) || instructions.contains(DO_NOT_INCREASE);
+        require(trails == instructions.contains(TRAILING_STOP_PEG), Tag.EXEC_INST);
+        isReduceOnly = closes(message) || attachTo != Attachment.None || instructions.contains(DO_NOT_INCREASE);
         boolean isPostOnly = instructions.contains(PARTICIPATE_DO_NOT_INITIATE);
         boolean statesLifetime = message.has(Tag.TIME_IN_FORCE);
         boolean statesExpiry = message.has(Tag.EXPIRE_TIME) || message.has(Tag.EXPIRE_DATE);
@@ -140,8 +158,34 @@ final class OrderTerms {
             case MARKET, LIMIT -> TriggerKind.None;
             case STOP, STOP_LIMIT -> TriggerKind.Stop;
             case IF_TOUCHED -> TriggerKind.TakeProfit;
+            case PEGGED -> TriggerKind.Trailing;
             default -> throw unusable(Tag.ORD_TYPE);
         };
+    }
+
+    /** Engines differ on its sign, and only one direction makes sense. */
+    private static BigDecimal pegOffset(FixMessage message) {
+        Matcher offset = OFFSET.matcher(message.has(Tag.PEG_OFFSET_VALUE) ? message.text(Tag.PEG_OFFSET_VALUE) : "0");
+        require(offset.matches(), Tag.PEG_OFFSET_VALUE);
+        return new BigDecimal(offset.group(1));
+    }
+
+    /** The core could not tell whether a replace only repeats it. */
+    private static Attachment attachment(FixMessage message, boolean isReplace) {
+        String contingency = message.laterField(Tag.CONTINGENCY_TYPE);
+        require(!isReplace || contingency.isEmpty(), Tag.CONTINGENCY_TYPE);
+        return switch (contingency) {
+            case "" -> Attachment.None;
+            case "2" -> Attachment.Order;
+            case "100" -> Attachment.Position;
+            default -> throw unusable(Tag.CONTINGENCY_TYPE);
+        };
+    }
+
+    private static short attachedStops(FixMessage message, boolean isReplace) {
+        long stops = message.has(Tag.TOT_NO_ORDERS) ? message.integer(Tag.TOT_NO_ORDERS) - 1 : 0;
+        require(stops >= 0 && stops <= (isReplace ? 0 : MOST_STOPS), Tag.TOT_NO_ORDERS);
+        return (short) stops;
     }
 
     private static TriggerSource triggerSource(FixMessage message) {

@@ -21,6 +21,7 @@ final class ReportWriter {
 
     private static final Set<String> ORDER_REPORTS = Set.of(
             String.valueOf(Fix.EXECUTION_REPORT),
+            Fix.COLLATERAL_RESPONSE,
             String.valueOf(Fix.ORDER_CANCEL_REJECT),
             String.valueOf(Fix.BUSINESS_REJECT),
             String.valueOf(Fix.ORDER_MASS_CANCEL_REPORT));
@@ -72,7 +73,7 @@ final class ReportWriter {
     FixWriter begin(FixWriter writer, long msgSeqNum, long sendingNanos) {
         return switch (template) {
             case ClearingFillDecoder.TEMPLATE_ID -> writer.begin(Fix.EXECUTION_REPORT, msgSeqNum, sendingNanos);
-            case FixOrderReportDecoder.TEMPLATE_ID -> writer.begin(TraderReport.type(order), msgSeqNum, sendingNanos);
+            case FixOrderReportDecoder.TEMPLATE_ID -> TraderReport.begin(order, writer, msgSeqNum, sendingNanos);
             default -> writer.begin(Fix.COLLATERAL_REPORT, msgSeqNum, sendingNanos);
         };
     }

@@ -16,6 +16,7 @@ import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.ReplaceStopEncoder;
+import meridian.protocol.sbe.SetLeverageEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.soup.OrderEntry;
@@ -77,6 +78,11 @@ final class RequestWriter {
             case NewOrder -> writeOrder(request, instrumentId, sentNanos);
             case Replace -> writeReplace(request.terms, listings.notation(instrumentId), sentNanos);
             case MassCancel -> begin(new MassCancelEncoder()).instrumentId(instrumentId);
+            case Leverage ->
+                begin(new SetLeverageEncoder())
+                        .instrumentId(instrumentId)
+                        .leverage(request.leverage.hundredths())
+                        .marginMode(request.leverage.mode());
             default -> begin(new CancelOrderEncoder());
         }
     }
@@ -97,10 +103,12 @@ final class RequestWriter {
                 .displayQuantity(units(terms.display, notation.quantityDecimals(), Tag.MAX_FLOOR))
                 .triggerKind(terms.triggerKind)
                 .triggerSource(terms.triggerSource)
-                .triggerPrice(units(terms.trigger, notation.priceDecimals(), Tag.STOP_PX))
+                .triggerPrice(units(terms.trigger, notation.priceDecimals(), terms.triggerTag))
                 .expiresAt(Math.max(0, expiry(terms, sentNanos)))
                 .quoteAmount(units(terms.amount, notation.quoteDecimals(), Tag.CASH_ORDER_QTY))
-                .tag(request.clOrdId);
+                .tag(request.clOrdId)
+                .attachTo(terms.attachTo)
+                .attachedStops(terms.attachedStops);
     }
 
     /** What a replace cannot change goes along too, so that the core refuses an attempt and does not ignore it. */
@@ -114,7 +122,7 @@ final class RequestWriter {
                 .deadline(sentNanos + OrderEntry.ORDER_LIFETIME_NANOS)
                 .price(units(terms.price, notation.priceDecimals(), Tag.PRICE))
                 .quantity(units(terms.quantity, notation.quantityDecimals(), Tag.ORDER_QTY))
-                .triggerPrice(units(terms.trigger, notation.priceDecimals(), Tag.STOP_PX));
+                .triggerPrice(units(terms.trigger, notation.priceDecimals(), terms.triggerTag));
     }
 
     private <E extends MessageEncoderFlyweight> E begin(E cargo) {

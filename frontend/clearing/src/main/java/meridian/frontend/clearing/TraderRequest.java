@@ -26,7 +26,7 @@ final class TraderRequest {
     final EngineClock.Sent sent;
     final long readNanos;
 
-    /** For a status, the OrdStatusReqID, if any. */
+    /** For a status, the OrdStatusReqID, if any. For a choice of leverage, the CollAsgnID. */
     final String clOrdId;
 
     /** The order that it is about, or empty. */
@@ -41,6 +41,9 @@ final class TraderRequest {
     /** Null unless it is an order or a replace with no faulty tag. */
     OrderTerms terms;
 
+    /** Likewise for a choice of leverage. */
+    LeverageTerms leverage;
+
     int faultyTag;
 
     TraderRequest(FixRequestKind kind, FixMessage message, String account, EngineClock.Sent sent, long readNanos) {
@@ -53,7 +56,7 @@ final class TraderRequest {
             clOrdId = message.has(Tag.ORD_STATUS_REQ_ID) ? name(message, Tag.ORD_STATUS_REQ_ID) : "";
             origClOrdId = name(message, Tag.CL_ORD_ID);
         } else {
-            clOrdId = name(message, Tag.CL_ORD_ID);
+            clOrdId = name(message, kind == FixRequestKind.Leverage ? Tag.COLL_ASGN_ID : Tag.CL_ORD_ID);
             origClOrdId = kind == FixRequestKind.Cancel || kind == FixRequestKind.Replace
                     ? name(message, Tag.ORIG_CL_ORD_ID)
                     : "";
@@ -68,6 +71,9 @@ final class TraderRequest {
             require(!message.has(Tag.ACCOUNT) || message.text(Tag.ACCOUNT).equals(account), Tag.ACCOUNT);
             if (isMassCancel) {
                 checkMassCancel(message);
+            } else if (kind == FixRequestKind.Leverage) {
+                require(!symbol.isEmpty() || !message.has(Tag.SYMBOL), Tag.SYMBOL);
+                leverage = LeverageTerms.of(message);
             } else if (kind != FixRequestKind.Status) {
                 require(!symbol.isEmpty(), Tag.SYMBOL);
                 require(code == '1' || code == '2', Tag.SIDE);
@@ -85,7 +91,7 @@ final class TraderRequest {
             case Fix.ORDER_CANCEL_REPLACE_REQUEST -> FixRequestKind.Replace;
             case Fix.ORDER_MASS_CANCEL_REQUEST -> FixRequestKind.MassCancel;
             case Fix.ORDER_STATUS_REQUEST -> FixRequestKind.Status;
-            default -> FixRequestKind.None;
+            default -> message.isOfType(Fix.COLLATERAL_ASSIGNMENT) ? FixRequestKind.Leverage : FixRequestKind.None;
         };
     }
 
@@ -112,6 +118,8 @@ final class TraderRequest {
         require(type == ONE_SECURITY || !message.has(Tag.SECURITY_TYPE), Tag.SECURITY_TYPE);
         require(type == ONE_SECURITY || !message.has(Tag.PRODUCT), Tag.PRODUCT);
         OrderFields.check(message);
+        require(!message.has(Tag.TOT_NO_ORDERS), Tag.TOT_NO_ORDERS);
+        require(message.laterField(Tag.CONTINGENCY_TYPE).isEmpty(), Tag.CONTINGENCY_TYPE);
     }
 
     private static char code(FixMessage message, int tag, String known) {

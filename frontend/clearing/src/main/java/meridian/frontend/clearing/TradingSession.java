@@ -64,7 +64,10 @@ final class TradingSession extends SequencedSession {
     public String take(FixMessage message) {
         FixRequestKind kind = TraderRequest.kindOf(message);
         if (kind == FixRequestKind.None) {
-            return "order entry takes the MsgTypes D, F, G, H and q";
+            return "order entry takes the MsgTypes D, F, G, H, q and AY";
+        }
+        if (kind == FixRequestKind.Leverage && !clearing.takesLeverage()) {
+            return "a leverage can be chosen once cluster version 6 is final";
         }
         if (!isEnding) {
             long nowNanos = clearing.clock().nanoTime();

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import meridian.client.Decimals;
 import meridian.client.query.AccountStatement;
 import meridian.client.query.OwnOrder;
@@ -34,7 +35,7 @@ final class AccountDocuments {
 
     /** Whether such a stop waits for the price to rise. */
     static boolean rises(TriggerKind kind, Side side) {
-        return (kind == TriggerKind.Stop) == (side == Side.Buy);
+        return (kind != TriggerKind.TakeProfit) == (side == Side.Buy);
     }
 
     static JsonObject names(Ids ids, int sessionId, long orderRef, String tag) {
@@ -112,7 +113,10 @@ final class AccountDocuments {
                     .put("cumFeeDetail", JsonObject.of(market.quote().symbol(), fees));
         }
         if (terms.triggerKind() != TriggerKind.None) {
-            document.put("triggerPrice", market.price(order.triggerPrice()))
+            document.put(
+                            terms.triggerKind() == TriggerKind.Trailing ? "trailingStop" : "triggerPrice",
+                            market.price(order.triggerPrice()))
+                    .put("stopOrderType", stopOrderType(terms))
                     .put("triggerDirection", rises(terms.triggerKind(), terms.side()) ? 1 : 2)
                     .put("triggerBy", terms.triggerSource() == TriggerSource.Mark ? "MarkPrice" : "LastPrice");
         }
@@ -171,7 +175,8 @@ final class AccountDocuments {
                 .put("entryPrice", entryPrice)
                 .put("markPrice", market.price(markPrice))
                 .put("positionValue", market.value(markPrice, size))
-                .put("unrealisedPnl", market.money(position.unrealised()));
+                .put("unrealisedPnl", market.money(position.unrealised()))
+                .mergeIn(PositionMargins.of(position, account, market, markPrice));
     }
 
     static JsonObject position(PositionChanges.Held held, Market market) {
@@ -186,9 +191,17 @@ final class AccountDocuments {
         LongFunction<String> margin =
                 atoms -> Decimals.format(atoms, markets.asset(MARGIN_ASSET).decimals());
         return JsonObject.of("accountType", "UNIFIED")
-                .put("totalMarginBalance", margin.apply(account.equity()))
-                .put("totalInitialMargin", margin.apply(account.initialMargin()))
-                .put("totalMaintenanceMargin", margin.apply(account.maintenanceMargin()))
+                .put(
+                        "totalMarginBalance",
+                        margin.apply(account.equity() + inIsolation(account, AccountStatement.Leverage::equity)))
+                .put(
+                        "totalInitialMargin",
+                        margin.apply(account.initialMargin()
+                                + inIsolation(account, AccountStatement.Leverage::initialMargin)))
+                .put(
+                        "totalMaintenanceMargin",
+                        margin.apply(account.maintenanceMargin()
+                                + inIsolation(account, AccountStatement.Leverage::maintenanceMargin)))
                 .put("totalAvailableBalance", margin.apply(account.free()))
                 .put(
                         "coin",
@@ -228,6 +241,10 @@ final class AccountDocuments {
                         .put("tradeId", ids.madeBy(entry.sequence(), entry.executionId()));
     }
 
+    private static long inIsolation(AccountStatement account, ToLongFunction<AccountStatement.Leverage> figure) {
+        return account.leverages().stream().mapToLong(figure).sum();
+    }
+
     private static JsonObject coin(AccountStatement account, ReferenceData.Asset asset) {
         AccountStatement.Balance held = account.balances().stream()
                 .filter(balance -> balance.assetId() == asset.id())
@@ -238,6 +255,15 @@ final class AccountDocuments {
                 .put("walletBalance", Decimals.format(held.balance(), asset.decimals()))
                 .put("locked", Decimals.format(Math.max(0, held.balance() - free), asset.decimals()))
                 .put("availableToWithdraw", Decimals.format(free, asset.decimals()));
+    }
+
+    private static String stopOrderType(OrderState.Terms stop) {
+        if (stop.triggerKind() == TriggerKind.Trailing) {
+            return "TrailingStop";
+        }
+        return !Boolean.TRUE.equals(stop.isReduceOnly())
+                ? "Stop"
+                : stop.triggerKind() == TriggerKind.Stop ? "StopLoss" : "TakeProfit";
     }
 
     private static String status(OrderState order) {

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import meridian.client.query.AccountStatement;
 import meridian.client.query.GuestQueries;
 import meridian.client.query.SessionTerms;
+import meridian.protocol.sbe.MarginMode;
 
 /**
  * The result of each signed GET. Each asks the venue under its key's session before it shows anything. It waits for the history apart from
@@ -132,7 +133,15 @@ record AccountEndpoints(
 
     private static JsonObject kindOf(AccountStatement account) {
         return JsonObject.of(
-                "unifiedMarginStatus", UNIFIED_MARGIN, "marginMode", "REGULAR_MARGIN", "blocked", account.blocked());
+                "unifiedMarginStatus",
+                UNIFIED_MARGIN,
+                "marginMode",
+                account.leverages().isEmpty()
+                                || account.leverages().stream().anyMatch(choice -> choice.mode() == MarginMode.Cross)
+                        ? "REGULAR_MARGIN"
+                        : "ISOLATED_MARGIN",
+                "blocked",
+                account.blocked());
     }
 
     private JsonObject coins(GuestQueries venue) {

@@ -3,6 +3,7 @@ package meridian.frontend.web;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,22 +29,31 @@ final class KeySessions {
      * thread, which has the request in its cache.
      */
     CompletableFuture<Response> send(Key key, UnsafeBuffer request, long timeline, long receivedNanos) {
-        CompletableFuture<Response> outcome = new CompletableFuture<>();
+        return sendInARow(key, List.of(request), timeline, receivedNanos).get(0);
+    }
+
+    /** The same for requests between which no other of the key's may come. */
+    List<CompletableFuture<Response>> sendInARow(
+            Key key, List<UnsafeBuffer> requests, long timeline, long receivedNanos) {
+        List<CompletableFuture<Response>> outcomes = new ArrayList<>(requests.size());
+        requests.forEach(request -> outcomes.add(new CompletableFuture<>()));
         Context caller = Vertx.currentContext();
-        KeySession.Outcome complete = completing(outcome);
-        KeySession.Outcome then = caller == null
-                ? complete
-                : (response, refusal) -> caller.runOnContext(turn -> complete.accept(response, refusal));
         threads.execute(key, (loop, sessions) -> {
             Open open = sessions.get(key);
             if (open == null) {
                 open = new Open(key, loop, sessions);
                 sessions.put(key, open);
             }
-            open.session.submit(request, timeline, receivedNanos, then);
+            for (int index = 0; index < requests.size(); index++) {
+                KeySession.Outcome complete = completing(outcomes.get(index));
+                KeySession.Outcome then = caller == null
+                        ? complete
+                        : (response, refusal) -> caller.runOnContext(turn -> complete.accept(response, refusal));
+                open.session.submit(requests.get(index), timeline, receivedNanos, then);
+            }
             open.entry.attend();
         });
-        return outcome;
+        return outcomes;
     }
 
     static KeySession.Outcome completing(CompletableFuture<Response> outcome) {

@@ -132,6 +132,10 @@ final class OrderRequests {
         });
     }
 
+    static void attachStops(UnsafeBuffer order, int stops) {
+        new ExtendedOrderEncoder().wrap(order, Envelope.HEADER_BYTES).attachedStops((short) stops);
+    }
+
     static void leaveDirectionToVenue(UnsafeBuffer stop) {
         new ExtendedOrderEncoder().wrap(stop, Envelope.HEADER_BYTES).triggerKind(TriggerKind.Either);
     }
@@ -260,7 +264,7 @@ final class OrderRequests {
         return request.has(field) ? request.units(field, market.listing().priceDecimals()) : 0;
     }
 
-    private static <E extends MessageEncoderFlyweight> UnsafeBuffer encode(E encoder, Consumer<E> fields) {
+    static <E extends MessageEncoderFlyweight> UnsafeBuffer encode(E encoder, Consumer<E> fields) {
         UnsafeBuffer request = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + encoder.sbeBlockLength()]);
         fields.accept(Envelope.begin(encoder, new MessageHeaderEncoder(), request, 0));
         return request;

@@ -10,10 +10,9 @@ import java.util.concurrent.CompletableFuture;
 /** The signed requests of the REST API, and what the private WebSockets need. */
 record PrivateApi(
         Keyring keyring, Trading trading, AccountEndpoints accounts, KeyQueries queries, AccountStreams streams) {
-    private static final String ORDER_PATH = "/v5/order/";
 
     static boolean takesPost(String path) {
-        return path.startsWith(ORDER_PATH) && Trading.OPERATIONS.contains(path.substring(ORDER_PATH.length()));
+        return Trading.POSTS.containsKey(path);
     }
 
     CompletableFuture<JsonObject> post(HttpServerRequest request, byte[] body, Caller address) {
@@ -26,15 +25,17 @@ record PrivateApi(
             throw refusal;
         }
         signed.key().payer(address).admit();
-        return trading.carryOut(
-                request.path().substring(ORDER_PATH.length()),
-                new Trading.Instruction(
-                        signed.key(),
-                        sender(request),
-                        new Query(JsonText.object(body)),
-                        Optional.of(signed),
-                        signed.timestampMillis(),
-                        receivedNanos));
+        return Trading.POSTS
+                .get(request.path())
+                .apply(
+                        trading,
+                        new Trading.Instruction(
+                                signed.key(),
+                                sender(request),
+                                new Query(JsonText.object(body)),
+                                Optional.of(signed),
+                                signed.timestampMillis(),
+                                receivedNanos));
     }
 
     /** Empty if the path is no private one. */

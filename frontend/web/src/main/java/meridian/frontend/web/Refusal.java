@@ -106,6 +106,10 @@ final class Refusal extends RuntimeException {
         return answer;
     }
 
+    Refusal about(String field) {
+        return new Refusal(httpStatus, retCode, field + ": " + getMessage());
+    }
+
     Refusal with(JsonObject details) {
         result.mergeIn(details);
         return this;

@@ -33,6 +33,17 @@ final class Rejections {
                 "this orderId is not of the venue's history; if the venue gave it to you, history was lost and the order with it");
     }
 
+    static Refusal stopsWereLost() {
+        return Refusal.rejected(
+                OTHER,
+                "the venue has not taken all of this order's stops, so the order is rejected for good; send it with a new orderLinkId");
+    }
+
+    /** Whether its code tells a program that no copy of the order will be carried out. */
+    static boolean isDefinite(Refusal refusal) {
+        return refusal.retCode > 110_000;
+    }
+
     static Refusal ordersRemainOn(String symbols) {
         return Refusal.rejected(
                 OTHER,
@@ -77,6 +88,8 @@ final class Rejections {
             case InvalidPrice, OutsidePriceBand, InvalidTriggerPrice -> Refusal.rejected(110_003, text);
             case WouldNotReduce -> Refusal.rejected(110_017, text);
             case TooManyOpenOrders -> Refusal.rejected(110_020, text);
+            case InvalidLeverage -> Refusal.rejected(110_013, text);
+            case PositionOpen -> Refusal.rejected(110_024, text + " (close the position and cancel its orders first)");
             case TooManyStops -> Refusal.rejected(110_009, text);
             case WouldTrigger -> Refusal.rejected(110_092, text);
             case NotionalTooSmall -> Refusal.rejected(110_094, text);

@@ -1,23 +1,44 @@
 package meridian.frontend.web;
 
 import io.vertx.core.json.JsonObject;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import meridian.client.OrderName;
 import meridian.client.RejectionText;
 import meridian.client.Response;
 import meridian.client.query.OwnOrder;
+import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The requests that change an account's orders. Nothing here blocks. */
 record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQueries queries, AcceptanceTimes accepted) {
-    static final Set<String> OPERATIONS = Set.of("create", "amend", "cancel", "cancel-all");
+    /** By the path of each POST. */
+    static final Map<String, BiFunction<Trading, Instruction, CompletableFuture<JsonObject>>> POSTS = Map.ofEntries(
+            Map.entry("/v5/order/create", (trading, order) -> trading.carryOut("create", order)),
+            Map.entry("/v5/order/amend", (trading, change) -> trading.carryOut("amend", change)),
+            Map.entry("/v5/order/cancel", (trading, cancel) -> trading.carryOut("cancel", cancel)),
+            Map.entry("/v5/order/cancel-all", (trading, cancel) -> new CancelAll(trading, cancel).run()),
+            Map.entry("/v5/position/trading-stop", (trading, stops) -> new TradingStop(trading, stops).run()),
+            Map.entry(
+                    "/v5/position/set-leverage",
+                    (trading, choice) -> new MarginSettings(trading, choice).setLeverage()),
+            Map.entry(
+                    "/v5/position/switch-isolated",
+                    (trading, choice) -> new MarginSettings(trading, choice).switchIsolated()),
+            Map.entry(
+                    "/v5/position/switch-mode", (trading, choice) -> new MarginSettings(trading, choice).switchMode()),
+            Map.entry(
+                    "/v5/account/set-margin-mode",
+                    (trading, choice) -> new MarginSettings(trading, choice).setMarginMode()));
 
     /** A cancel that waits behind it on a WebSocket is still in time. */
     private static final long LOOK_UP_NANOS = KeySession.DEADLINE_NANOS * 2 / 3;
@@ -45,10 +66,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         }
     }
 
-    CompletableFuture<JsonObject> carryOut(String operation, Instruction instruction) {
-        if (operation.equals("cancel-all")) {
-            return new CancelAll(this, instruction).run();
-        }
+    private CompletableFuture<JsonObject> carryOut(String operation, Instruction instruction) {
         return prepare(operation, instruction).thenCompose(ids -> carryOut(operation, instruction, ids));
     }
 
@@ -87,9 +105,9 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
     CompletableFuture<JsonObject> carryOut(String operation, Instruction instruction, Ids ids) {
         Query fields = instruction.fields();
         if (!operation.equals("cancel")) {
-            String name = fields.text("orderLinkId", operation.equals("amend") ? fields.text("orderId", "") : "");
-            long waitedMillis = Documents.millis(System.nanoTime() - instruction.receivedNanos());
-            instruction.key().loss().to(instruction.program()).onOrder(name, instruction.madeMillis(), waitedMillis);
+            tellOfLoss(
+                    instruction,
+                    fields.text("orderLinkId", operation.equals("amend") ? fields.text("orderId", "") : ""));
         }
         Market market;
         try {
@@ -111,6 +129,17 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
                 .thenApply(outcome -> answer(outcome, instruction, ids, market, order.tag()));
     }
 
+    /** Refuses an order whose program has yet to hear of lost history. */
+    void tellOfLoss(Instruction instruction, String name) {
+        long waitedMillis = Documents.millis(System.nanoTime() - instruction.receivedNanos());
+        instruction.key().loss().to(instruction.program()).onOrder(name, instruction.madeMillis(), waitedMillis);
+    }
+
+    Market perpetual(Query fields) {
+        fields.allow("category", "linear");
+        return markets.findAtAnyAge(fields.category(), fields.text("symbol"));
+    }
+
     private CompletableFuture<JsonObject> create(Instruction instruction, Ids ids, Market market) {
         Query fields = instruction.fields();
         String tag = OrderRequests.tag(fields, instruction.signature());
@@ -119,8 +148,14 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         if (lacksDirection) {
             OrderRequests.leaveDirectionToVenue(order);
         }
+        List<StopTerms> stops = StopTerms.ofOrder(fields, market);
+        OrderRequests.attachStops(order, stops.size());
         fields.refuseUnread();
-        return send(instruction, dated(instruction, order), ids.timelines().present())
+        List<UnsafeBuffer> requests = requestsFor(stops, instruction, market);
+        requests.add(dated(instruction, order));
+        List<CompletableFuture<Response>> outcomes = sessions.sendInARow(
+                instruction.key(), requests, ids.timelines().present(), instruction.receivedNanos());
+        return outcomes.get(stops.size())
                 .thenCompose(outcome -> lacksDirection && leavesTagFree(outcome, RejectReason.InvalidField)
                         ? guessDirection(instruction, ids, market, tag)
                         : CompletableFuture.completedFuture(outcome))
@@ -128,8 +163,47 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
                     if (fields.has("orderLinkId") && outcome instanceof Response.Rejected rejection) {
                         Rejections.refuseIfUsedUp(rejection);
                     }
+                    if (outcome instanceof Response.Rejected rejection
+                            && rejection.reason() == RejectReason.UnknownOrder) {
+                        throw whyAStopIsMissing(stops, outcomes, market, ids);
+                    }
                     return answer(outcome, instruction, ids, market, tag);
                 });
+    }
+
+    /** Each has a nonce of its own, so that a replay of the signed request places none. */
+    private static List<UnsafeBuffer> requestsFor(List<StopTerms> stops, Instruction order, Market market) {
+        List<UnsafeBuffer> requests = new ArrayList<>(stops.size() + 1);
+        for (StopTerms stop : stops) {
+            Side side = order.fields().text("side").equals("Buy") ? Side.Sell : Side.Buy;
+            UnsafeBuffer request = stop.request(market, side, Attachment.Order);
+            requests.add(order.signed()
+                    .map(by -> OrderRequests.once(
+                            by.nonce() + 1 + requests.size(), by.timestampMillis(), request.byteArray()))
+                    .orElse(request));
+        }
+        return requests;
+    }
+
+    /** Outcomes come in order, so the stops have had theirs. */
+    private Refusal whyAStopIsMissing(
+            List<StopTerms> stops, List<CompletableFuture<Response>> outcomes, Market market, Ids ids) {
+        for (int index = 0; index < stops.size(); index++) {
+            if (outcomes.get(index).exceptionally(failure -> null).getNow(null)
+                    instanceof Response.Rejected rejection) {
+                Refusal refusal = refusalOf(stops.get(index), rejection, market, ids);
+                return Rejections.isDefinite(refusal) ? refusal : Rejections.stopsWereLost();
+            }
+        }
+        return Rejections.stopsWereLost();
+    }
+
+    Refusal refusalOf(StopTerms stop, Response rejected, Market market, Ids ids) {
+        return Rejections.of(
+                        (Response.Rejected) rejected,
+                        RejectionText.forOrder(markets.reference(), market.id(), Side.Buy),
+                        ids)
+                .about(stop.field());
     }
 
     /** The venue must know the age of an order that is not fresh, in case it has forgotten an earlier copy. A signed one always says it. */
@@ -183,7 +257,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         return lastPrice != 0 ? lastPrice : market.listing().referencePrice();
     }
 
-    private CompletableFuture<Response> send(Instruction instruction, UnsafeBuffer request, long timeline) {
+    CompletableFuture<Response> send(Instruction instruction, UnsafeBuffer request, long timeline) {
         return sessions.send(instruction.key(), request, timeline, instruction.receivedNanos());
     }
 

@@ -41,6 +41,8 @@ public final class Fix {
     public static final char ORDER_MASS_CANCEL_REQUEST = 'q';
     public static final char ORDER_MASS_CANCEL_REPORT = 'r';
     public static final char BUSINESS_REJECT = 'j';
+    public static final String COLLATERAL_ASSIGNMENT = "AY";
+    public static final String COLLATERAL_RESPONSE = "AZ";
     public static final String COLLATERAL_REPORT = "BA";
     public static final String REPORT_REQUEST = "AD";
     public static final String REPORT_REQUEST_ACK = "AQ";

@@ -1,6 +1,6 @@
 package meridian.protocol.fix;
 
-/** The FIX fields that the venue uses. The last two are from later versions than 4.4. */
+/** The FIX fields that the venue uses. Those above 1,000 are from later versions than 4.4, or are the venue's own. */
 public final class Tag {
     public static final int ACCOUNT = 1;
     public static final int AVG_PX = 6;
@@ -41,6 +41,7 @@ public final class Tag {
     public static final int TEXT = 58;
     public static final int TIME_IN_FORCE = 59;
     public static final int TRANSACT_TIME = 60;
+    public static final int TOT_NO_ORDERS = 68;
     public static final int POSITION_EFFECT = 77;
     public static final int POSS_RESEND = 97;
     public static final int ENCRYPT_METHOD = 98;
@@ -69,6 +70,7 @@ public final class Tag {
     public static final int ACCRUED_INTEREST_AMT = 159;
     public static final int SECURITY_TYPE = 167;
     public static final int SECONDARY_ORDER_ID = 198;
+    public static final int PEG_OFFSET_VALUE = 211;
     public static final int REF_TAG_ID = 371;
     public static final int REF_MSG_TYPE = 372;
     public static final int SESSION_REJECT_REASON = 373;
@@ -100,11 +102,18 @@ public final class Tag {
     public static final int ORD_STATUS_REQ_ID = 790;
     public static final int SECONDARY_TRADE_REPORT_ID = 818;
     public static final int LAST_LIQUIDITY_IND = 851;
+    public static final int COLL_ASGN_REASON = 895;
+    public static final int COLL_ASGN_ID = 902;
+    public static final int COLL_RESP_ID = 904;
+    public static final int COLL_ASGN_RESP_TYPE = 905;
     public static final int COLL_RPT_ID = 908;
     public static final int COLL_STATUS = 910;
     public static final int END_CASH = 922;
     public static final int TRIGGER_PRICE_TYPE = 1107;
+    public static final int CONTINGENCY_TYPE = 1385;
     public static final int SELF_MATCH_PREVENTION_INSTRUCTION = 2964;
+    public static final int LEVERAGE = 20_001;
+    public static final int MARGIN_MODE = 20_002;
 
     private Tag() {}
 

@@ -7,7 +7,7 @@ import meridian.protocol.sbe.FixOrderReportDecoder;
 import meridian.protocol.sbe.FixRequestKind;
 import meridian.protocol.sbe.RejectReason;
 
-/** Writes what a trader's engine is told: an ExecutionReport, an OrderCancelReject or an OrderMassCancelReport. See docs/fix.md. */
+/** Writes what a trader's engine is told: an ExecutionReport, an OrderCancelReject, an OrderMassCancelReport or a CollateralResponse. See docs/fix.md. */
 public final class TraderReport {
     /** For a report that describes no order. */
     public static final Notation NO_INSTRUMENT = new Notation("[N/A]", 0, 0, 0);
@@ -38,6 +38,11 @@ public final class TraderReport {
     private static final char MASS_CANCEL_REJECTED = '0';
     private static final int MASS_CANCEL_UNSUPPORTED = 0;
 
+    // CollAsgnReason, and CollAsgnRespType.
+    private static final int INITIAL_COLLATERAL = 0;
+    private static final int COLLATERAL_ACCEPTED = 1;
+    private static final int COLLATERAL_REJECTED = 3;
+
     /** A BusinessRejectReason. */
     private static final int UNKNOWN_ID = 1;
 
@@ -49,6 +54,13 @@ public final class TraderReport {
 
     private TraderReport() {}
 
+    public static FixWriter begin(FixOrderReportDecoder report, FixWriter message, long msgSeqNum, long sendingNanos) {
+        return report.kind() == FixRequestKind.Leverage
+                ? message.begin(Fix.COLLATERAL_RESPONSE, msgSeqNum, sendingNanos)
+                : message.begin(type(report), msgSeqNum, sendingNanos);
+    }
+
+    /** Of any report but the answer to a choice of leverage. */
     public static char type(FixOrderReportDecoder report) {
         if (report.refusal() == RejectReason.TagForgotten) {
             return Fix.BUSINESS_REJECT;
@@ -69,7 +81,13 @@ public final class TraderReport {
         switch (type(report)) {
             case Fix.ORDER_CANCEL_REJECT -> writeCancelReject(report, message);
             case Fix.ORDER_MASS_CANCEL_REPORT -> writeMassCancelReport(report, message);
-            default -> writeExecutionReport(report, notation, message);
+            default -> {
+                if (report.kind() == FixRequestKind.Leverage) {
+                    writeCollateralResponse(report, message);
+                } else {
+                    writeExecutionReport(report, notation, message);
+                }
+            }
         }
         message.integer(Tag.SECONDARY_ORDER_ID, report.reportNumber()).time(Tag.TRANSACT_TIME, report.time());
         boolean isRepeated = report.execType() == FixExecType.Refused && report.count() != 0;
@@ -130,6 +148,17 @@ public final class TraderReport {
         if (report.triggerPrice() != 0) {
             message.decimal(Tag.STOP_PX, report.triggerPrice(), notation.priceDecimals());
         }
+    }
+
+    private static void writeCollateralResponse(FixOrderReportDecoder report, FixWriter message) {
+        message.pair(Tag.COLL_RESP_ID, report.reportNumber(), NO_SIDE, report.timeline())
+                .text(Tag.COLL_ASGN_ID, report.clOrdId())
+                .integer(Tag.COLL_ASGN_REASON, INITIAL_COLLATERAL)
+                .integer(
+                        Tag.COLL_ASGN_RESP_TYPE,
+                        report.execType() == FixExecType.Refused ? COLLATERAL_REJECTED : COLLATERAL_ACCEPTED)
+                .integer(Tag.ACCOUNT, report.accountId());
+        writeIfAny(Tag.SYMBOL, report.symbol(), message);
     }
 
     private static void writeCancelReject(FixOrderReportDecoder report, FixWriter message) {

@@ -111,6 +111,34 @@ class FixOrdersTest {
     }
 
     @Test
+    void aTraderIsolatesAPositionAndGivesItStops() {
+        try (StockTrader alice = stock(newTrader())) {
+            String choice = "35=AY|895=0|903=0|55=BTC-PERP|902=";
+            alice.send(choice + "high|20001=500");
+            alice.send(choice + "mine|20001=2.5|20002=2");
+            alice.expect("35=AZ|902=high|905=3|58=InvalidLeverage", "35=AZ|902=mine|905=1|55=BTC-PERP");
+            String sell = "|55=BTC-PERP|54=2|59=1|38=0.1";
+            alice.send("35=D|11=loss|40=3|99=50000|1385=2" + sell);
+            alice.send("35=D|11=entry|55=BTC-PERP|54=1|40=1|38=0.1|68=2");
+            alice.send("35=D|11=trail|40=P|18=a|211=-5000|1385=100" + sell);
+            alice.send("35=G|11=less|41=trail|40=P|18=a E|211=-5000" + sell + "|38=0.05");
+            alice.send("35=AY|895=0|903=0|902=all|20002=1");
+            alice.send("35=D|11=exit|40=1|77=C" + sell);
+            alice.expect(
+                    "11=loss|150=0",
+                    "11=entry|150=0",
+                    "11=entry|150=F|39=2",
+                    "11=trail|150=0",
+                    "11=less|150=5",
+                    "35=AZ|902=all|905=3|58=PositionOpen",
+                    "11=exit|150=0",
+                    "11=exit|150=F|39=2",
+                    "11=loss|150=4|58=PositionClosed",
+                    "11=less|150=4|58=PositionClosed");
+        }
+    }
+
+    @Test
     void anOrderLastsForItsDayOrUntilItsTime() {
         try (StockTrader alice = stock(newTrader())) {
             alice.send("35=D|11=day|55=ETH-USD|54=1|40=2|38=1|44=2900");

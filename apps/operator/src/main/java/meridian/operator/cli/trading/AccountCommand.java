@@ -7,6 +7,7 @@ import meridian.client.query.ReferenceData.Instrument;
 import meridian.operator.cli.Table;
 import meridian.operator.cli.venue.AccountTermsCommands;
 import meridian.operator.venue.Catalogue;
+import meridian.protocol.sbe.MarginMode;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -65,6 +66,20 @@ public final class AccountCommand extends TraderCommand {
                     catalogue.money(MARGIN_ASSET, position.unrealised()));
         }
         positions.print(out());
+        for (AccountStatement.Leverage choice : account.leverages()) {
+            if (choice.mode() == MarginMode.Isolated && choice.initialMargin() != 0) {
+                out().printf(
+                                "%n%s is isolated, and counts in none of the figures below. Its margin is %s, its equity %s and its maintenance margin %s.%n",
+                                catalogue
+                                        .reference()
+                                        .instrument(choice.instrumentId())
+                                        .orElseThrow()
+                                        .symbol(),
+                                catalogue.money(MARGIN_ASSET, choice.margin()),
+                                catalogue.money(MARGIN_ASSET, choice.equity()),
+                                catalogue.money(MARGIN_ASSET, choice.maintenanceMargin()));
+            }
+        }
         out().printf(
                         "%nEquity %s, initial margin %s, maintenance margin %s, free %s%n",
                         catalogue.money(MARGIN_ASSET, account.equity()),

@@ -12,6 +12,7 @@ import meridian.client.query.ReferenceData;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.Table;
 import meridian.operator.venue.Catalogue;
+import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.sbe.TriggerKind;
@@ -89,7 +90,13 @@ public final class OrdersCommand extends TraderCommand {
         if (order.displayQuantity() != 0) {
             terms.add("shows " + Catalogue.quantity(book, order.displayQuantity()));
         }
-        if (order.triggerKind() != TriggerKind.None) {
+        if (order.attachTo() != Attachment.None) {
+            terms.add(order.attachTo() == Attachment.Order ? "awaits its order's fill" : "ends with the position");
+        }
+        if (order.triggerKind() == TriggerKind.Trailing) {
+            terms.add("trails the mark by " + Catalogue.price(book, order.triggerPrice()) + ", now at "
+                    + Catalogue.price(book, order.trailingTrigger()));
+        } else if (order.triggerKind() != TriggerKind.None) {
             terms.add(order.triggerKind() + " at " + Catalogue.price(book, order.triggerPrice()) + " by "
                     + order.triggerSource());
         }

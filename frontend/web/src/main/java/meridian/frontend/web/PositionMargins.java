@@ -1,0 +1,79 @@
+package meridian.frontend.web;
+
+import io.vertx.core.json.JsonObject;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import meridian.client.query.AccountStatement;
+import meridian.client.query.ReferenceData;
+import meridian.protocol.sbe.MarginMode;
+
+/** A position's leverage, margins and liquidation price. The venue reports only whole pools, so these are worked out from the book's terms. */
+final class PositionMargins {
+    static final int HIGHEST_TIER = 18;
+
+    private static final int BPS = 10_000;
+
+    private PositionMargins() {}
+
+    static long initialBps(ReferenceData.Instrument book, long tier) {
+        return Math.min(BPS, book.initialMarginBps() * (2 + tier) / 2);
+    }
+
+    static long maintenanceBps(ReferenceData.Instrument book, long tier) {
+        return Math.min(BPS / 2, book.maintenanceMarginBps() * (2 + tier) / 2);
+    }
+
+    static String leverageAt(long initialBps) {
+        return hundredths(100L * BPS / initialBps);
+    }
+
+    static JsonObject of(AccountStatement.Position position, AccountStatement account, Market market, long mark) {
+        AccountStatement.Leverage choice = account.leverageOn(market.id());
+        ReferenceData.Instrument book = market.listing();
+        boolean isIsolated = choice.mode() == MarginMode.Isolated;
+        long size = position.size();
+        long exposure = Math.max(position.buys() + Math.max(0, size), position.sells() + Math.max(0, -size));
+        long tier = Math.min(HIGHEST_TIER, Math.max(0, exposure - 1) / book.tierQuantity());
+        long chosenBps = choice.hundredths() == 0 ? 0 : (100L * BPS + choice.hundredths() - 1) / choice.hundredths();
+        BigDecimal value = BigDecimal.valueOf(mark).multiply(BigDecimal.valueOf(Math.abs(size)));
+        BigDecimal maintenanceRate = BigDecimal.valueOf(maintenanceBps(book, tier), 4);
+        long aboveMaintenance = isIsolated
+                ? choice.equity() - choice.maintenanceMargin()
+                : account.equity() - account.maintenanceMargin();
+        BigDecimal slope = BigDecimal.valueOf(size).subtract(maintenanceRate.multiply(BigDecimal.valueOf(exposure)));
+        return JsonObject.of("tradeMode", isIsolated ? 1 : 0)
+                .put(
+                        "leverage",
+                        chosenBps >= book.initialMarginBps()
+                                ? hundredths(choice.hundredths())
+                                : leverageAt(book.initialMarginBps()))
+                .put(
+                        "positionIM",
+                        market.value(
+                                value.multiply(BigDecimal.valueOf(Math.max(chosenBps, initialBps(book, tier)), 4))))
+                .put("positionMM", market.value(value.multiply(maintenanceRate)))
+                .put("positionBalance", market.money(choice.margin()))
+                .put("liqPrice", size == 0 ? "" : liquidationPrice(market, mark, aboveMaintenance, slope));
+    }
+
+    /**
+     * The mark at which the pool would come to its maintenance margin, if no other mark moved. It is empty if there is none.
+     *
+     * @param slope what the pool gains over that margin as the mark rises by a unit
+     */
+    private static String liquidationPrice(Market market, long mark, long aboveMaintenance, BigDecimal slope) {
+        if (slope.signum() == 0) {
+            return "";
+        }
+        BigDecimal price = BigDecimal.valueOf(mark)
+                .subtract(market.unitsOfValue(aboveMaintenance).divide(slope, 0, RoundingMode.DOWN));
+        return price.signum() > 0
+                        && price.compareTo(BigDecimal.valueOf(market.listing().maxPrice())) <= 0
+                ? market.price(price.longValueExact())
+                : "";
+    }
+
+    private static String hundredths(long leverage) {
+        return BigDecimal.valueOf(leverage, 2).stripTrailingZeros().toPlainString();
+    }
+}
