@@ -22,6 +22,10 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-proto</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.meridian</groupId>
       <artifactId>meridian-rules-v2</artifactId>
       <version>${project.version}</version>

@@ -16,9 +16,11 @@
       <artifactId>meridian-stream</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Releases up to 0.5.0 ran Ratis, so tests hold our bytes against its own. -->
     <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-server</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

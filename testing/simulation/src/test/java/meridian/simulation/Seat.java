@@ -1,5 +1,7 @@
 package meridian.simulation;
 
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.stream.Stream;
 import meridian.protocol.links.BehindEncoder;
@@ -146,13 +148,13 @@ public final class Seat implements ReplicatedLog, CommittedLog {
     }
 
     @Override
-    public long append(long term, byte[] entry) {
+    public long append(long term, ByteBuffer entry) {
         if (term != leadingTerm) {
             return REFUSED;
         }
         log.noteAppend(appendedIndex - Math.max(electedIndex, committedIndex), isWriting());
         long index = ++appendedIndex;
-        log.append(this, index, entry);
+        log.append(this, index, Arrays.copyOf(entry.array(), entry.limit()));
         node.process().inBackground(() -> onWritten(term, index));
         return index;
     }

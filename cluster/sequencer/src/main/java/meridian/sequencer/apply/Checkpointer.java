@@ -1,7 +1,5 @@
 package meridian.sequencer.apply;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import meridian.platform.Miniature;
 import meridian.platform.Node;
@@ -14,7 +12,7 @@ import org.agrona.collections.LongArrayQueue;
  * the checkpoint before, so that a member that was away briefly needs nothing else.
  */
 final class Checkpointer {
-    /** Roughly what Ratis spends in memory on an entry, so that an idle venue's ticks add up too. */
+    /** An entry counts as this much larger, so that an idle venue's ticks add up too. */
     private static final int ENTRY_OVERHEAD_BYTES = Miniature.size(1024, 64);
 
     /** How much log a follower that is catching up can hold back. With none, it could chase the leader for ever. */
@@ -85,11 +83,7 @@ final class Checkpointer {
         earlierIndices.addLong(previousIndex);
         long overdueIndex = earlierIndices.size() > MAX_CHECKPOINTS_OF_LOG ? earlierIndices.pollLong() : -1;
         file.save(checkpoint);
-        try {
-            raft.compact(checkpoint.position(), previousIndex, overdueIndex);
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot compact the Raft log", e);
-        }
+        raft.compact(checkpoint.position(), previousIndex, overdueIndex);
         return true;
     }
 }

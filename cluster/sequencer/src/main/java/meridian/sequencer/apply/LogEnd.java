@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import meridian.sequencer.numbering.Numbering;
 import meridian.sequencer.numbering.NumberingState;
 import meridian.sequencer.raft.Committed;
-import meridian.sequencer.raft.RatisServer;
+import meridian.sequencer.raft.RaftServer;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.stream.block.Block;
@@ -27,13 +27,13 @@ public record LogEnd(Position position, Membership membership, NumberingState st
     private static final int DIGESTS_KEPT = 4096;
 
     /** Numbers the log without writing anything. Blocks. Empty if the log changes meanwhile, or it is no longer wanted. */
-    static Optional<LogEnd> of(RatisServer log, Position last, Checkpoint checkpoint, BooleanSupplier wanted) {
+    static Optional<LogEnd> of(RaftServer log, Position last, Checkpoint checkpoint, BooleanSupplier wanted) {
         return of(log, last, checkpoint, wanted, block -> {});
     }
 
     /** The same, showing each block that follows the checkpoint. */
     public static Optional<LogEnd> of(
-            RatisServer log, Position last, Checkpoint checkpoint, BooleanSupplier wanted, Consumer<Block> blocks) {
+            RaftServer log, Position last, Checkpoint checkpoint, BooleanSupplier wanted, Consumer<Block> blocks) {
         Numbering numbering = new Numbering(checkpoint.state());
         NavigableMap<Long, Long> digests = new TreeMap<>();
         for (long index = checkpoint.position().index() + 1; index <= last.index(); index++) {

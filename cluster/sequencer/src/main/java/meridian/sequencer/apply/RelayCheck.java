@@ -21,7 +21,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.protocol.links.Feed;
 import meridian.sequencer.apply.Sightings.Sighting;
-import meridian.sequencer.raft.RatisServer;
+import meridian.sequencer.raft.RaftServer;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.StreamEnds;
 import meridian.stream.block.Block;
@@ -175,7 +175,7 @@ public final class RelayCheck {
     }
 
     /** @param committed the newest timelines that this member or a peer of the same history has applied */
-    public void review(RatisServer log, boolean needed, Timelines committed, long nowNanos) {
+    public void review(RaftServer log, boolean needed, Timelines committed, long nowNanos) {
         lost.forgetThoseThatRejoin(network, committed, nowNanos);
         if (firstReviewNanos.isEmpty()) {
             firstReviewNanos = OptionalLong.of(nowNanos);
@@ -206,7 +206,7 @@ public final class RelayCheck {
         ahead.clear();
     }
 
-    private Optional<LogEnd> number(RatisServer log, Position last) {
+    private Optional<LogEnd> number(RaftServer log, Position last) {
         if (numbered == null || (numbered.isDone() && numbered.join().isEmpty())) {
             numbered = CompletableFuture.supplyAsync(
                     () -> LogEnd.of(log, last, applier.checkpoints().newest(), () -> last.equals(checked)),

@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when to stand. Ratis's timer fires anywhere up to twice its timeout, and knows nothing of a closed socket.
+ * Decides when to stand. The engine's own timer is a slow fallback, which fires at random.
  * Here a member stands the moment that a majority has lost the leader and its log is the best among them, so there is
  * one candidate and no random wait. Safety does not depend on any of this.
  */
@@ -88,7 +88,7 @@ final class LeaderWatch {
         }
     }
 
-    /** Twice the longest silence that a living leader has lately kept, but from one timeout to two. Ratis's timer takes over there. */
+    /** Twice the longest silence that a living leader has lately kept, but from one timeout to two. The engine's timer takes over there. */
     private long patienceNanos(long nowNanos) {
         return nowNanos - longestSilenceEndedNanos < WARY_NANOS
                 ? Math.max(timeoutNanos, 2 * Math.min(timeoutNanos, longestSilenceNanos))

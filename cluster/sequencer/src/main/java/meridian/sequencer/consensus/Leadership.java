@@ -1,20 +1,24 @@
 package meridian.sequencer.consensus;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
-import meridian.platform.Setting;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.intake.VenueClock;
 import meridian.sequencer.numbering.TimelineStart;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.RaftMember;
-import meridian.sequencer.raft.RatisServer;
+import meridian.sequencer.raft.RaftServer;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
@@ -26,6 +30,9 @@ public final class Leadership implements ReplicatedLog {
 
     /** Surveys at which the disk was found holding everybody up, less those at which it was not. */
     private static final int SLOW_DISK_SCORE = 20;
+
+    /** The engine gives a handover up far sooner, unless its thread has stopped. */
+    private static final long LONGEST_HANDOVER_SECONDS = 60;
 
     private static final long STEP_ASIDE_PAUSE_NANOS = 2_000_000_000L;
 
@@ -45,15 +52,16 @@ public final class Leadership implements ReplicatedLog {
     private final VenueSite site;
     private final LossBound lossBound;
     private final Enrolment enrolment;
-    private final AtomicBoolean passingOn = new AtomicBoolean();
     private final Complaints complaints = new Complaints();
-    private final AtomicBoolean handingOver = new AtomicBoolean();
 
     private long appendedIndex = REFUSED;
     private volatile long appendedTerm = NOT_LEADING;
     private long flushedIndex;
     private int slowDiskScore;
     private long steppedAsideNanos;
+
+    /** The last that it has begun for reasons of its own. */
+    private CompletableFuture<Void> handover = CompletableFuture.completedFuture(null);
 
     Leadership(
             Node node,
@@ -84,8 +92,8 @@ public final class Leadership implements ReplicatedLog {
 
     @Override
     public long leadingTerm() {
-        RatisServer ratis = raft.server();
-        long term = ratis == null || handingOver.get() ? NOT_LEADING : ratis.readyLeaderTerm();
+        RaftServer server = raft.server();
+        long term = server == null ? NOT_LEADING : server.readyLeaderTerm();
         return term != NOT_LEADING
                         && guard.isTrusted()
                         && term >= guard.floorTerm()
@@ -109,9 +117,9 @@ public final class Leadership implements ReplicatedLog {
     }
 
     @Override
-    public long append(long term, byte[] entry) {
-        RatisServer ratis = raft.server();
-        appendedIndex = ratis == null ? REFUSED : ratis.propose(term, entry, handingOver);
+    public long append(long term, ByteBuffer entry) {
+        RaftServer server = raft.server();
+        appendedIndex = server == null ? REFUSED : server.propose(term, entry);
         appendedTerm = appendedIndex == REFUSED ? appendedTerm : term;
         return appendedIndex;
     }
@@ -128,36 +136,37 @@ public final class Leadership implements ReplicatedLog {
 
     @Override
     public boolean isWriting() {
-        RatisServer ratis = raft.server();
-        return ratis != null && ratis.flushedIndex() < appendedIndex;
+        RaftServer server = raft.server();
+        return server != null && server.flushedIndex() < appendedIndex;
     }
 
     /** Blocks until the named peer, or else the fittest, leads. Returns it. */
     public NodeConfig handOver(Optional<NodeConfig> chosen) throws IOException {
-        RatisServer ratis = requireLeading();
+        RaftServer server = requireLeading();
+        Report successor = successor(server, chosen);
+        try {
+            server.handOver(successor.id()).get(LONGEST_HANDOVER_SECONDS, TimeUnit.SECONDS);
+            return node.cluster().node(successor.id()).orElseThrow();
+        } catch (ExecutionException e) {
+            throw new IOException(e.getCause().getMessage(), e);
+        } catch (TimeoutException e) {
+            throw new IOException("this sequencer does not answer", e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("this sequencer is stopping");
+        }
+    }
+
+    private Report successor(RaftServer server, Optional<NodeConfig> chosen) throws IOException {
         if (chosen.filter(node.cluster()::isArbiter).isPresent()) {
             throw new IOException(chosen.get().name() + " is the arbiter, which takes no orders");
         }
-        Report successor = (chosen.isEmpty() ? site.preferredAmong(successors(ratis)) : successors(ratis))
+        return (chosen.isEmpty() ? site.preferredAmong(successors(server)) : successors(server))
                 .stream()
                         .filter(peer -> chosen.isEmpty() || chosen.get().id() == peer.id())
                         .max(FITNESS)
                         .orElseThrow(() -> new IOException(
                                 chosen.map(peer -> peer.name() + " is not").orElse("no peer is") + " ready to lead"));
-        return handOver(ratis, successor);
-    }
-
-    private NodeConfig handOver(RatisServer ratis, Report successor) throws IOException {
-        if (!handingOver.compareAndSet(false, true)) {
-            throw new IOException("a handover is under way");
-        }
-        try {
-            long timeoutMillis = 5 * node.cluster().get(Setting.ELECTION_TIMEOUT_MS);
-            raft.urgeToTakeOver(ratis, successor.id(), timeoutMillis);
-        } finally {
-            handingOver.set(false);
-        }
-        return node.cluster().node(successor.id()).orElseThrow();
     }
 
     public MemberChanges members() {
@@ -169,40 +178,34 @@ public final class Leadership implements ReplicatedLog {
     }
 
     /** For every member of a cluster with two sites, at each survey. */
-    void reviewSites(RatisServer ratis, Report own, long nowNanos) {
-        site.review(own, inTouch(), raft.wasHandedTheLeadOf(own.term()), nowNanos)
-                .flatMap(wanted -> site.at(wanted, successors(ratis)).stream()
-                        .filter(peer -> ratis.isCloseBehind(peer.last()))
+    void reviewSites(RaftServer server, Report own, long nowNanos) {
+        site.review(own, inTouch(), server.wasHandedTheLeadOf(own.term()), nowNanos)
+                .flatMap(wanted -> site.at(wanted, successors(server)).stream()
+                        .filter(peer -> server.isCloseBehind(peer.last()))
                         .max(FITNESS))
-                .ifPresent(successor -> passOn(ratis, successor));
+                .ifPresent(successor -> passOn(server, successor));
         if (leadingTerm() != NOT_LEADING) {
             enrolment.review(own, inTouch(), nowNanos);
         }
     }
 
-    private void passOn(RatisServer ratis, Report successor) {
+    private void passOn(RaftServer server, Report successor) {
         String reason = site.isAway() ? "the venue is not at its site" : "its site cannot trade, and the other could";
-        if (ratis.readyLeaderTerm() != NOT_LEADING && passingOn.compareAndSet(false, true)) {
-            node.background().execute(() -> {
-                try {
-                    stepAside(reason, () -> handOver(ratis, successor));
-                } finally {
-                    passingOn.set(false);
-                }
-            });
+        if (server.readyLeaderTerm() != NOT_LEADING) {
+            stepAside(reason, server, successor);
         }
     }
 
     /**
-     * Ratis commits nothing that the leader has not written itself, so a leader with a slow disk has to go, even one that has
+     * A leader commits nothing that it has not written itself, so one with a slow disk has to go, even one that has
      * yet to write its first entry.
      */
-    void review(RatisServer ratis, Optional<String> unfit, long reach, long nowNanos) {
-        int majority = ratis.membership().voters().size() / 2 + 1;
-        boolean holdingUp = ratis.flushedIndex() == flushedIndex && ratis.followersAheadOfDisk() >= majority;
-        flushedIndex = ratis.flushedIndex();
+    void review(RaftServer server, Optional<String> unfit, long reach, long nowNanos) {
+        int majority = server.membership().voters().size() / 2 + 1;
+        boolean holdingUp = server.flushedIndex() == flushedIndex && server.followersAheadOfDisk() >= majority;
+        flushedIndex = server.flushedIndex();
         slowDiskScore = holdingUp ? slowDiskScore + 1 : Math.max(0, slowDiskScore - 1);
-        List<Report> successors = site.preferredAmong(successors(ratis));
+        List<Report> successors = site.preferredAmong(successors(server));
         List<Report> betterReached = successors.stream()
                 .filter(peer -> peer.is(Flag.BETTER_REACHED) && peer.reach() > reach)
                 .toList();
@@ -218,7 +221,7 @@ public final class Leadership implements ReplicatedLog {
                                 .findAny()
                                 .map(peer -> "it is cut off from a voter that another member reaches"));
         if (reason.isPresent()
-                && (leadingTerm() != NOT_LEADING || (slowDiskScore >= SLOW_DISK_SCORE && !handingOver.get()))
+                && (leadingTerm() != NOT_LEADING || slowDiskScore >= SLOW_DISK_SCORE)
                 && nowNanos - steppedAsideNanos >= STEP_ASIDE_PAUSE_NANOS
                 && !successors.isEmpty()) {
             steppedAsideNanos = nowNanos;
@@ -231,7 +234,7 @@ public final class Leadership implements ReplicatedLog {
                     : Collections.max(
                             betterReached,
                             Comparator.comparingLong(Report::reach).thenComparing(FITNESS));
-            node.background().execute(() -> stepAside(reason.get(), () -> handOver(ratis, successor)));
+            stepAside(reason.get(), server, successor);
         }
     }
 
@@ -246,25 +249,45 @@ public final class Leadership implements ReplicatedLog {
     }
 
     /** Hands over if it can. Blocks. */
-    public void stepAside(String reason) {
-        stepAside(reason, () -> handOver(Optional.empty()));
-    }
-
-    private void stepAside(String reason, Handover handover) {
+    public void stepAsideAndWait(String reason) {
         try {
-            NodeConfig successor = handover.make();
-            node.admin().event("handover", 0, "to " + successor.name() + ": " + reason);
+            reportHandover(reason, handOver(Optional.empty()));
         } catch (IOException e) {
-            node.admin().event("handover", 0, "wanted (" + reason + ") but not made: " + e.getMessage());
+            reportNoHandover(reason, e);
         }
     }
 
-    private interface Handover {
-        NodeConfig make() throws IOException;
+    /** Begins to hand over, if it can. */
+    void stepAside(String reason, RaftServer server) {
+        try {
+            stepAside(reason, server, successor(server, Optional.empty()));
+        } catch (IOException e) {
+            reportNoHandover(reason, e);
+        }
     }
 
-    List<Report> successors(RatisServer ratis) {
-        List<Integer> voters = ratis.membership().voters();
+    private void stepAside(String reason, RaftServer server, Report successor) {
+        if (handover.isDone()) {
+            handover = server.handOver(successor.id()).whenComplete((made, failure) -> {
+                if (failure == null) {
+                    reportHandover(reason, node.cluster().node(successor.id()).orElseThrow());
+                } else {
+                    reportNoHandover(reason, failure);
+                }
+            });
+        }
+    }
+
+    private void reportHandover(String reason, NodeConfig successor) {
+        node.admin().event("handover", 0, "to " + successor.name() + ": " + reason);
+    }
+
+    private void reportNoHandover(String reason, Throwable cause) {
+        node.admin().event("handover", 0, "wanted (" + reason + ") but not made: " + cause.getMessage());
+    }
+
+    List<Report> successors(RaftServer server) {
+        List<Integer> voters = server.membership().voters();
         return inTouch().stream()
                 .filter(peer -> voters.contains(peer.id()) && peer.is(Flag.TRUSTED) && peer.is(Flag.CURRENT))
                 .filter(Report::couldLead)
@@ -276,15 +299,15 @@ public final class Leadership implements ReplicatedLog {
         return survey.inTouchSince(node.clock().nanoTime() - FRESH_NANOS);
     }
 
-    private RatisServer requireLeading() throws IOException {
-        RatisServer ratis = raft.server();
-        if (ratis == null || !ratis.leads()) {
+    private RaftServer requireLeading() throws IOException {
+        RaftServer server = raft.server();
+        if (server == null || !server.leads()) {
             String leader = node.cluster()
                     .node(raft.leaderId())
                     .map(config -> "; " + config.name() + " is")
                     .orElse("");
             throw new IOException("this sequencer is not the leader" + leader);
         }
-        return ratis;
+        return server;
     }
 }

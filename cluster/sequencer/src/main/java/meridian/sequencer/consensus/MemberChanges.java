@@ -4,20 +4,19 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.locks.LockSupport;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.raft.RaftMember;
-import meridian.sequencer.raft.RatisServer;
+import meridian.sequencer.raft.RaftServer;
 import meridian.sequencer.rejoin.Report;
 
 /**
- * Takes the members towards an operator's set by {@link MemberSteps}, in the background, for as long as this member leads.
+ * Takes the members towards an operator's set by {@link MemberSteps}, one survey at a time, for as long as this member leads.
  * Whoever asks is told soon how far it has got, and asks again, at the next leader if need be. Any thread may call.
  */
 public final class MemberChanges {
@@ -26,16 +25,21 @@ public final class MemberChanges {
     /** A member that has just joined, or missed a survey, is given this long to count as ready. */
     private static final long PATIENCE_NANOS = 2_000_000_000L;
 
-    private static final long RETRY_NANOS = 10_000_000;
     private static final Optional<String> DONE = Optional.empty();
 
     private final Node node;
     private final RaftMember raft;
     private final Leadership leadership;
     private List<Integer> target;
-    private FutureTask<Optional<String>> change;
+    private CompletableFuture<Optional<String>> change;
     private volatile String step;
     private volatile boolean toAnotherSite;
+
+    // Of the change that is under way, once the consensus thread has seen it.
+    private CompletableFuture<Optional<String>> begun;
+    private RaftServer begunOn;
+    private long begunInTerm;
+    private long steppedNanos;
 
     MemberChanges(Node node, RaftMember raft, Leadership leadership) {
         this.node = node;
@@ -73,12 +77,11 @@ public final class MemberChanges {
         if (!isUnderWay()) {
             target = members;
             toAnotherSite = members.stream().anyMatch(id -> node.site().node(id).isEmpty());
-            change = new FutureTask<>(() -> perform(members));
-            node.background().execute(change);
+            change = new CompletableFuture<>();
         }
     }
 
-    private synchronized FutureTask<Optional<String>> beginOrJoin(List<Integer> members) throws IOException {
+    private synchronized CompletableFuture<Optional<String>> beginOrJoin(List<Integer> members) throws IOException {
         beginIfIdle(members);
         if (!target.equals(members)) {
             throw new IOException("a change to " + names(target) + " is under way. A handover abandons it");
@@ -86,42 +89,57 @@ public final class MemberChanges {
         return change;
     }
 
-    private Optional<String> perform(List<Integer> members) throws IOException {
-        RatisServer ratis = raft.server();
-        long term = leadership.leadingTerm();
-        long steppedNanos = node.clock().nanoTime();
-        while (ratis != null && term != ReplicatedLog.NOT_LEADING && leadership.leadingTerm() == term) {
-            MemberSteps steps = new MemberSteps(
-                    ratis.membership().voters(),
-                    members,
-                    ready(ratis),
-                    node.config().id());
-            if (!ratis.membersAreSettled()) {
-                return Optional.of("an earlier change to be committed");
-            } else if (steps.voters().equals(members)) {
-                return DONE;
-            } else if (members.size() < MemberSteps.FEWEST) {
-                throw new IOException("name at least three members: fewer could not spare one");
-            }
-            Optional<String> obstacle = obstacle(steps);
-            if (obstacle.isEmpty()) {
-                take(ratis, term, steps);
-                steppedNanos = node.clock().nanoTime();
-            } else if (node.clock().nanoTime() - steppedNanos > PATIENCE_NANOS) {
-                throw new IOException(obstacle.get());
-            }
-            LockSupport.parkNanos(RETRY_NANOS);
+    /** For the consensus thread, at each survey. The server is null while none is open. */
+    synchronized void review(RaftServer server, long nowNanos) {
+        if (!isUnderWay() || step != null) {
+            return;
         }
-        return Optional.of("a leader: this sequencer is not one now");
+        if (begun != change) {
+            begun = change;
+            begunOn = server;
+            begunInTerm = leadership.leadingTerm();
+            steppedNanos = nowNanos;
+        }
+        if (!stillLeads()) {
+            change.complete(Optional.of("a leader: this sequencer is not one now"));
+        } else if (!server.membersAreSettled()) {
+            change.complete(Optional.of("an earlier change to be committed"));
+        } else if (server.membership().voters().equals(target)) {
+            change.complete(DONE);
+        } else if (target.size() < MemberSteps.FEWEST) {
+            change.completeExceptionally(new IOException("name at least three members: fewer could not spare one"));
+        } else {
+            advance(server, nowNanos);
+        }
     }
 
-    private List<Integer> ready(RatisServer ratis) {
-        List<Integer> voters = ratis.membership().voters();
+    private boolean stillLeads() {
+        return begunInTerm != ReplicatedLog.NOT_LEADING
+                && raft.server() == begunOn
+                && leadership.leadingTerm() == begunInTerm;
+    }
+
+    private void advance(RaftServer server, long nowNanos) {
+        MemberSteps steps = new MemberSteps(
+                server.membership().voters(),
+                target,
+                ready(server),
+                node.config().id());
+        Optional<String> obstacle = obstacle(steps);
+        if (obstacle.isEmpty()) {
+            take(server, steps);
+        } else if (nowNanos - steppedNanos > PATIENCE_NANOS) {
+            change.completeExceptionally(new IOException(obstacle.get()));
+        }
+    }
+
+    private List<Integer> ready(RaftServer server) {
+        List<Integer> voters = server.membership().voters();
         List<Integer> ready = new ArrayList<>(List.of(node.config().id()));
-        leadership.successors(ratis).stream()
-                .filter(peer -> ratis.isCloseBehind(peer.last()))
+        leadership.successors(server).stream()
+                .filter(peer -> server.isCloseBehind(peer.last()))
                 .forEach(peer -> ready.add(peer.id()));
-        // Ratis admits a newcomer only when it has caught up.
+        // A newcomer is admitted only when it has caught up.
         leadership.inTouch().stream()
                 .map(Report::id)
                 .filter(id -> !voters.contains(id))
@@ -143,25 +161,27 @@ public final class MemberChanges {
         return Optional.empty();
     }
 
-    private void take(RatisServer ratis, long term, MemberSteps steps) throws IOException {
+    private void take(RaftServer server, MemberSteps steps) {
         Optional<List<Integer>> next = steps.next();
         if (next.isEmpty()) {
-            leadership.stepAside("it is to be removed");
+            leadership.stepAside("it is to be removed", server);
             return;
         }
         List<Integer> newcomer = MemberSteps.without(next.get(), steps.voters());
         step = newcomer.isEmpty() ? "a removal to be committed" : names(newcomer) + " to catch up";
-        try {
-            ratis.changeVoters(steps.voters(), next.get());
-            node.admin().event("members", 0, "now " + names(ratis.membership().voters()));
-        } catch (IOException e) {
-            // If the lead has gone, only the next leader knows what became of the step.
-            if (ratis.readyLeaderTerm() == term && leadership.leadingTerm() == term) {
-                throw new IOException("it waited in vain for " + step + " (" + e.getMessage() + ")", e);
-            }
-        } finally {
-            step = null;
+        var unused =
+                server.changeVoters(steps.voters(), next.get()).whenComplete((made, failure) -> onStepEnded(failure));
+    }
+
+    private synchronized void onStepEnded(Throwable failure) {
+        if (failure == null) {
+            node.admin().event("members", 0, "now " + names(begunOn.membership().voters()));
+        } else if (stillLeads()) { // If the lead has gone, only the next leader knows what became of the step.
+            change.completeExceptionally(
+                    new IOException("it waited in vain for " + step + " (" + failure.getMessage() + ")", failure));
         }
+        step = null;
+        steppedNanos = node.clock().nanoTime();
     }
 
     private List<String> names(List<Integer> ids) {

@@ -22,7 +22,7 @@ import meridian.sequencer.apply.RelayCheck;
 import meridian.sequencer.apply.RelayChoice;
 import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.RaftMember;
-import meridian.sequencer.raft.RatisServer;
+import meridian.sequencer.raft.RaftServer;
 import meridian.sequencer.rejoin.BestLog;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
@@ -47,7 +47,7 @@ public final class Overrides {
     private final RelayCheck relays;
     private final Standby standby;
     private final Continuity continuity;
-    private final Function<RatisServer, Report> ownReport;
+    private final Function<RaftServer, Report> ownReport;
     private final Supplier<List<Report>> heardSinceOpening;
 
     /** Guarded by this. */
@@ -63,7 +63,7 @@ public final class Overrides {
             RelayCheck relays,
             Standby standby,
             Continuity continuity,
-            Function<RatisServer, Report> ownReport,
+            Function<RaftServer, Report> ownReport,
             Supplier<List<Report>> heardSinceOpening) {
         this.node = node;
         this.peers = peers;
@@ -90,14 +90,14 @@ public final class Overrides {
     public DeclaredEnd overrideGuard(long giveUpTo, Set<NodeConfig> lostRelays) throws IOException {
         long askedNanos = node.clock().nanoTime();
         for (; ; LockSupport.parkNanos(LOOK_NANOS)) {
-            RatisServer ratis = raft.server();
-            if (ratis == null) {
+            RaftServer server = raft.server();
+            if (server == null) {
                 throw new IllegalStateException("the Raft log is not open yet");
             }
             requireOneHistory();
             long nowNanos = node.clock().nanoTime();
             int answers = survey.reportsSince(askedNanos).size();
-            Report own = ownReport.apply(ratis);
+            Report own = ownReport.apply(server);
             List<Report> heard = heardSinceOpening.get();
             BestLog best =
                     new BestLog(with(own, heard), with(own, survey.reportsSince(nowNanos - Consensus.FRESH_NANOS)));

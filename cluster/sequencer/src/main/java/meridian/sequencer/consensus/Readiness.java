@@ -8,7 +8,7 @@ import meridian.sequencer.apply.RelayCheck;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.peer.Forks;
 import meridian.sequencer.raft.RaftMember;
-import meridian.sequencer.raft.RatisServer;
+import meridian.sequencer.raft.RaftServer;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
@@ -91,12 +91,12 @@ public final class Readiness {
     }
 
     private Optional<String> whatItWaitsFor() {
-        RatisServer ratis = raft.server();
-        if (ratis == null) {
+        RaftServer server = raft.server();
+        if (server == null) {
             return Optional.of("opening its Raft log");
         }
         int self = node.config().id();
-        Optional<Report> leader = leadingPeer(ratis.term());
+        Optional<Report> leader = leadingPeer(server.term());
         if (leader.isPresent() && !leader.get().membership().contains(self)) {
             return Optional.of("not a member: the leader's `members` action adds it");
         }
@@ -106,14 +106,14 @@ public final class Readiness {
         if (!guard.isTrusted() || leadership.leadingTerm() != ReplicatedLog.NOT_LEADING) {
             return guard.whyNotTrusted();
         }
-        if (ratis.leads() && leadership.isTooFarAhead(ratis.term())) {
+        if (server.leads() && leadership.isTooFarAhead(server.term())) {
             return Optional.of("it takes no input, since no relay at another site is within max_loss_ms of it");
         }
         if (leader.isEmpty() || watch.isLeaderless()) {
             return Optional.of("there is no leader");
         }
-        long behind = leader.get().last().index() - ratis.last().index();
-        return behind > CLOSE_BEHIND_ENTRIES || !ratis.membership().contains(self)
+        long behind = leader.get().last().index() - server.last().index();
+        return behind > CLOSE_BEHIND_ENTRIES || !server.membership().contains(self)
                 ? Optional.of("catching up with the leader; " + Math.max(behind, 0) + " entries to go")
                 : Optional.empty();
     }

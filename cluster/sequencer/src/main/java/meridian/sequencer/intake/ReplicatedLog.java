@@ -1,5 +1,6 @@
 package meridian.sequencer.intake;
 
+import java.nio.ByteBuffer;
 import meridian.sequencer.numbering.TimelineStart;
 
 /** What {@link Intake} needs of consensus. */
@@ -13,8 +14,8 @@ public interface ReplicatedLog {
     /** The timeline that this leader has to begin before any input of its term, or null if the last one goes on. */
     TimelineStart timelineToBegin();
 
-    /** Takes ownership of the entry and returns its index, or {@link #REFUSED}, as it is in any other term. */
-    long append(long term, byte[] entry);
+    /** Copies the entry and returns its index, or {@link #REFUSED}, as it is in any other term. */
+    long append(long term, ByteBuffer entry);
 
     long committedIndex();
 

@@ -1,2 +1,2 @@
-/** From submitters' batches to stamped entries, on the leader. It knows nothing of Ratis. */
+/** From submitters' batches to stamped entries, on the leader. It knows nothing of Raft. */
 package meridian.sequencer.intake;

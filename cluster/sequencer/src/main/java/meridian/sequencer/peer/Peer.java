@@ -17,9 +17,13 @@ import meridian.protocol.links.GreetedDecoder;
 import meridian.protocol.links.RaftAppendedDecoder;
 import meridian.stream.block.HistoryEnd;
 import org.agrona.DirectBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The link on which this member asks things of one other. For the consensus thread only. */
 public final class Peer implements LinkHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+
     /** Surveys keep a healthy link busy. TCP's own backoff after a partition would take far longer. */
     private static final long SILENCE_NANOS = 1_000_000_000;
 
@@ -33,7 +37,7 @@ public final class Peer implements LinkHandler {
 
     private final LinkMessages messages = new LinkMessages();
 
-    private Consumer<PeerFrame> onAppended = frame -> {};
+    private Peers.InPlaceHandler onAppended = (link, message, frame) -> {};
     private Link link;
 
     /** The lives at the two ends of the link, once the peer has answered the greeting. */
@@ -103,7 +107,7 @@ public final class Peer implements LinkHandler {
         return heardNanos;
     }
 
-    public void onAppended(Consumer<PeerFrame> handler) {
+    public void onAppended(Peers.InPlaceHandler handler) {
         onAppended = handler;
     }
 
@@ -116,6 +120,22 @@ public final class Peer implements LinkHandler {
         calls.put(++lastCall, answer);
         request.numbered(lastCall).sendOn(link);
         return answer;
+    }
+
+    /** The handler hears only of an answer. If it throws, the link is closed. */
+    public void ask(PeerFrame request, Consumer<Answer> handler) {
+        var unused = call(request).thenAccept(answer -> {
+            try {
+                handler.accept(answer);
+            } catch (RuntimeException e) {
+                refuseAnswer(e);
+            }
+        });
+    }
+
+    private void refuseAnswer(RuntimeException cause) {
+        LOG.warn("closing the link to sequencer {}: {}", id, cause.toString());
+        hangUp("its answer makes no sense");
     }
 
     public void tell(PeerFrame request) {
@@ -191,6 +211,14 @@ public final class Peer implements LinkHandler {
     @Override
     public void onFrame(Link from, DirectBuffer buffer, int offset, int length) {
         justHeard = true;
+        if (messages.read(buffer, offset, length) == RaftAppendedDecoder.TEMPLATE_ID && from == link()) {
+            try {
+                onAppended.onMessage(from, messages, buffer);
+            } catch (IllegalArgumentException garbled) {
+                refuseAnswer(garbled);
+            }
+            return;
+        }
         PeerFrame frame = PeerFrame.read(messages, buffer, offset, length);
         if (frame == null || isOutdated()) {
             return;
@@ -199,9 +227,7 @@ public final class Peer implements LinkHandler {
             if (frame.template() == GreetedDecoder.TEMPLATE_ID) {
                 onGreeted(frame);
             }
-        } else if (frame.template() == RaftAppendedDecoder.TEMPLATE_ID) {
-            onAppended.accept(frame);
-        } else if (calls.containsKey(frame.call())) {
+        } else if (frame.template() != RaftAppendedDecoder.TEMPLATE_ID && calls.containsKey(frame.call())) {
             calls.remove(frame.call()).complete(new Answer(from, frame));
         }
     }

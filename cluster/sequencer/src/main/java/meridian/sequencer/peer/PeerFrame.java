@@ -83,18 +83,8 @@ public record PeerFrame(int template, byte[] bytes, int bodyOffset) {
         answer.numbered(call()).sendOn(link);
     }
 
-    /** Queues the frame on the link, which the caller flushes. */
-    public void queueOn(Link link) {
-        queueOn(link, bodyBytes());
-    }
-
-    /** The same for a body that fills only the start of the array. */
-    public void queueOn(Link link, int bodyBytes) {
-        link.send(new UnsafeBuffer(bytes), 0, bodyOffset + bodyBytes);
-    }
-
     public void sendOn(Link link) {
-        queueOn(link);
+        link.send(new UnsafeBuffer(bytes), 0, bytes.length);
         link.flush();
     }
 }

@@ -33,6 +33,7 @@ public final class Peers implements LinkHandler {
     private final Forks forks;
     private final List<Link> incoming = new ArrayList<>();
     private final Int2ObjectHashMap<Handler> handlers = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<InPlaceHandler> inPlaceHandlers = new Int2ObjectHashMap<>();
     private final LinkMessages messages = new LinkMessages();
 
     /** Bounded by what is in flight: each task answers or makes one call. */
@@ -44,6 +45,17 @@ public final class Peers implements LinkHandler {
     public interface Handler {
         /** An exception closes the link, and the peer tries again on another. */
         void onRequest(Link link, PeerFrame request) throws IOException;
+    }
+
+    /** For the messages that every entry brings, which are not copied. */
+    @FunctionalInterface
+    public interface InPlaceHandler {
+        /**
+         * An exception closes the link.
+         *
+         * @param message it has just read the frame
+         */
+        void onMessage(Link link, LinkMessages message, DirectBuffer frame);
     }
 
     public Peers(Node node, Network network) {
@@ -69,6 +81,10 @@ public final class Peers implements LinkHandler {
 
     public void handle(int template, Handler handler) {
         handlers.put(template, handler);
+    }
+
+    public void handleInPlace(int template, InPlaceHandler handler) {
+        inPlaceHandlers.put(template, handler);
     }
 
     public static void decline(Link link, PeerFrame request) {
@@ -120,8 +136,8 @@ public final class Peers implements LinkHandler {
 
     public void maintain(long nowNanos) {
         thread = Thread.currentThread();
-        for (Peer peer : all) {
-            peer.maintain(nowNanos);
+        for (int i = 0; i < all.size(); i++) {
+            all.get(i).maintain(nowNanos);
         }
     }
 
@@ -156,18 +172,25 @@ public final class Peers implements LinkHandler {
 
     @Override
     public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
-        PeerFrame request = PeerFrame.read(messages, buffer, offset, length);
-        Handler handler = request == null ? null : handlers.get(request.template());
+        InPlaceHandler inPlace = inPlaceHandlers.get(messages.read(buffer, offset, length));
         try {
-            if (handler != null) {
-                handler.onRequest(link, request);
-            } else if (request != null && request.call() != PeerFrame.NO_ANSWER) {
-                decline(link, request); // It is from a newer binary, which must be able to do without.
+            if (inPlace != null) {
+                inPlace.onMessage(link, messages, buffer);
+            } else {
+                onRequest(link, PeerFrame.read(messages, buffer, offset, length));
             }
         } catch (IOException | RuntimeException e) {
-            // Ratis refuses a senseless request with any of several unchecked exceptions.
             LOG.warn("closing the link from {}: {}", link.remoteAddress(), e.toString());
             link.close();
+        }
+    }
+
+    private void onRequest(Link link, PeerFrame request) throws IOException {
+        Handler handler = request == null ? null : handlers.get(request.template());
+        if (handler != null) {
+            handler.onRequest(link, request);
+        } else if (request != null && request.call() != PeerFrame.NO_ANSWER) {
+            decline(link, request); // It is from a newer binary, which must be able to do without.
         }
     }
 

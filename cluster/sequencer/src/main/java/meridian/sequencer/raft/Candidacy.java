@@ -11,6 +11,6 @@ public interface Candidacy {
 
     boolean leaderHungUp();
 
-    /** Starts an election in the background, unless Ratis declines, which it does silently. */
+    /** Starts an election, unless a later term has begun or the member may not stand. */
     void stand(long afterTerm);
 }

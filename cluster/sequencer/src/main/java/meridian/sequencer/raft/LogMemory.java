@@ -1,124 +1,131 @@
 package meridian.sequencer.raft;
 
+import java.nio.ByteBuffer;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import org.agrona.collections.Long2ObjectHashMap;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import meridian.sequencer.raft.wire.EncodedEntries;
+import meridian.sequencer.raft.wire.LogEntry;
+import meridian.sequencer.rejoin.Membership;
+import meridian.sequencer.rejoin.Position;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 
-/** What is known of the Raft log without the disk: every entry's term, the entries that name members, and the newest entries. */
+/**
+ * The Raft log as far as it is in memory. Only the consensus thread changes it, and so reads without a lock. Other threads hold this
+ * object's monitor while they read, and never while they wait for a disk.
+ */
 final class LogMemory {
-    /** Terms start at 1. */
-    static final long NO_TERM = 0;
+    private final LogOutline outline;
+    private final RecentEntries recent;
+    private final Map.Entry<Long, Membership> membersWithoutAnEntry;
+    private final LogEntry entry = new LogEntry();
+    private Position checkpoint;
+    private volatile Map.Entry<Long, Membership> members;
 
-    /** However large they are, so many stay, and the consensus thread can read them without waiting for the disk. */
-    static final int RECENT_ENTRIES = 32;
-
-    private static final long RECENT_BYTES = 8 << 20;
-    private static final int ENTRY_OVERHEAD_BYTES = 1024;
-
-    private final NavigableMap<Long, Long> termsByFirstIndex = new TreeMap<>();
-    private final NavigableMap<Long, LogEntryProto> configurations = new TreeMap<>();
-    private final Long2ObjectHashMap<LogEntryProto> recent = new Long2ObjectHashMap<>();
-
-    private long startIndex;
-    private long nextIndex;
-    private long recentBytes;
-
-    /** @param nextIndex that of the first entry, if the log stays empty until then */
-    LogMemory(long nextIndex) {
-        this.startIndex = nextIndex;
-        this.nextIndex = nextIndex;
+    /** @param firstMembers those who count as the members until an entry names any */
+    LogMemory(LogOutline outline, Position checkpoint, Membership firstMembers) {
+        this.outline = outline;
+        this.checkpoint = checkpoint;
+        outline.beginIfEmptyAt(checkpoint.index() + 1);
+        recent = new RecentEntries(outline.nextIndex());
+        membersWithoutAnEntry = Map.entry(checkpoint.index(), firstMembers);
+        reviewMembers();
     }
 
-    /** For an entry that is on disk. */
-    void addOutline(long term, long index) {
-        if (isEmpty()) {
-            startIndex = index;
+    synchronized void addInput(long term, ByteBuffer input, long syncedIndex) {
+        int offset = recent.makeRoom(input.remaining() + LogEntry.MOST_OVERHEAD_BYTES, syncedIndex);
+        take(offset, entry.writeInput(recent.buffer(), offset, term, lastIndex() + 1, input));
+    }
+
+    synchronized void add(DirectBuffer bytes, int from, int length, long syncedIndex) {
+        int offset = recent.makeRoom(length, syncedIndex);
+        recent.buffer().putBytes(offset, bytes, from, length);
+        take(offset, length);
+    }
+
+    private void take(int offset, int length) {
+        entry.read(recent.buffer(), offset, length);
+        if (entry.index() != lastIndex() + 1 || entry.term() < termAt(lastIndex())) {
+            throw new IllegalArgumentException(
+                    new Position(entry.term(), entry.index()) + " cannot follow a log that ends at " + last());
         }
-        if (isEmpty() || term != termAt(index - 1)) {
-            termsByFirstIndex.put(index, term);
-        }
-        nextIndex = index + 1;
-    }
-
-    void addConfiguration(LogEntryProto entry) {
-        configurations.put(entry.getIndex(), entry);
-    }
-
-    void add(LogEntryProto entry) {
-        addOutline(entry.getTerm(), entry.getIndex());
-        if (entry.hasConfigurationEntry()) {
-            addConfiguration(entry);
-        }
-        recent.put(entry.getIndex(), entry);
-        recentBytes += entry.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
-    }
-
-    /** Lets go of the bodies of older entries that the disk has. */
-    void onSynced(long syncedIndex) {
-        while (recentBytes > RECENT_BYTES
-                && recent.size() > RECENT_ENTRIES
-                && nextIndex - recent.size() <= syncedIndex) {
-            forgetBody(nextIndex - recent.size());
+        recent.add(offset, length);
+        outline.add(entry);
+        if (entry.members() != null) {
+            reviewMembers();
         }
     }
 
-    private void forgetBody(long index) {
-        LogEntryProto entry = recent.remove(index);
-        if (entry != null) {
-            recentBytes -= entry.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
-        }
+    synchronized void forgetFrom(long index) {
+        outline.forgetFrom(index);
+        recent.forgetFrom(index);
+        reviewMembers();
     }
 
-    void forgetFrom(long index) {
-        while (nextIndex > index) {
-            forgetBody(--nextIndex);
-        }
-        termsByFirstIndex.tailMap(index).clear();
-        configurations.tailMap(index).clear();
+    /** @param firstKept the log holds it, and the checkpoint's entry too */
+    synchronized void compact(Position newCheckpoint, long firstKept) {
+        checkpoint = newCheckpoint;
+        outline.forgetBefore(firstKept);
     }
 
-    /** The entry at the index must be in the log. */
-    void forgetBefore(long index) {
-        termsByFirstIndex.headMap(termsByFirstIndex.floorKey(index)).clear();
-        configurations.headMap(index).clear();
-        startIndex = index;
+    private void reviewMembers() {
+        Map.Entry<Long, Membership> named = outline.newestMembers();
+        members = named == null ? membersWithoutAnEntry : named;
     }
 
-    boolean isEmpty() {
-        return startIndex >= nextIndex;
+    /** With the index of the entry that names them. Any thread may ask without the lock. */
+    Map.Entry<Long, Membership> members() {
+        return members;
     }
 
-    boolean holds(long index) {
-        return index >= startIndex && index < nextIndex;
+    Position checkpoint() {
+        return checkpoint;
     }
 
-    long startIndex() {
-        return startIndex;
+    long firstIndex() {
+        return outline.firstIndex();
     }
 
-    long nextIndex() {
-        return nextIndex;
+    long lastIndex() {
+        return outline.nextIndex() - 1;
     }
 
+    synchronized Position last() {
+        return new Position(termAt(lastIndex()), lastIndex());
+    }
+
+    /** It knows the checkpoint's term too. */
     long termAt(long index) {
-        Map.Entry<Long, Long> run = holds(index) ? termsByFirstIndex.floorEntry(index) : null;
-        return run == null ? NO_TERM : run.getValue();
+        return index == checkpoint.index() ? checkpoint.term() : outline.termAt(index);
     }
 
-    /** Null unless the entry is recent. */
-    LogEntryProto recent(long index) {
-        return recent.get(index);
+    /** {@code NO_TERM} unless the log holds the entry itself. */
+    synchronized long heldTermAt(long index) {
+        return outline.termAt(index);
     }
 
-    /** Null unless the entry names the members. */
-    LogEntryProto configuration(long index) {
-        return configurations.get(index);
+    synchronized boolean namesMembers(long index) {
+        return outline.namesMembers(index);
     }
 
-    boolean hasConfigurationIn(long afterIndex, long upToIndex) {
-        Long next = configurations.higherKey(afterIndex);
-        return next != null && next <= upToIndex;
+    boolean isRecent(long index) {
+        return outline.holds(index) && recent.holds(index);
+    }
+
+    /** Shows recent entries where they lie, until the next is added. */
+    EncodedEntries view(long fromIndex, long endIndex, int enoughBytes, EncodedEntries view) {
+        view.noneYetIn(recent.buffer());
+        for (long index = fromIndex; index < endIndex && view.bytes() < enoughBytes; index++) {
+            view.add(outline.termAt(index), recent.offset(index), recent.length(index));
+        }
+        return view;
+    }
+
+    /** Returns the entry's length, or 0 unless it is recent. */
+    synchronized int copy(long index, MutableDirectBuffer into, int offset) {
+        if (!isRecent(index)) {
+            return 0;
+        }
+        into.putBytes(offset, recent.buffer(), recent.offset(index), recent.length(index));
+        return recent.length(index);
     }
 }

@@ -1,6 +1,5 @@
 package meridian.sequencer.raft;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -21,7 +20,7 @@ final class LogRepair {
     private final long checkpointIndex;
     private final Path evidence;
     private boolean lostEntries;
-    private ByteBuffer contents = ByteBuffer.allocate(0);
+    private final SegmentContents reader = new SegmentContents();
 
     LogRepair(Node node, RaftFiles files, long checkpointIndex) {
         this.node = node;
@@ -47,7 +46,8 @@ final class LogRepair {
         for (int i = 0; i < segments.size(); i++) {
             SegmentName segment = segments.get(i);
             SegmentName next = i + 1 < segments.size() ? segments.get(i + 1) : null;
-            SegmentScan scan = SegmentScan.of(read(segment));
+            ByteBuffer contents = reader.read(segment);
+            SegmentScan scan = SegmentScan.of(contents);
             endIndex = segment.firstIndex() + scan.entries() - 1;
             kept.add(segment);
             if (scan.entries() > 0 && endIndex > syncedIndex) {
@@ -81,23 +81,6 @@ final class LogRepair {
         } else {
             Files.copy(last.path(), inEvidence(last));
             keepOpen(last, scanOfLast);
-        }
-    }
-
-    /** Into one buffer for all, since a new process pays more for fresh memory than for reading. */
-    private ByteBuffer read(SegmentName segment) throws IOException {
-        try (FileChannel file = FileChannel.open(segment.path())) {
-            int size = Math.toIntExact(file.size());
-            if (contents.capacity() < size) {
-                contents = ByteBuffer.allocateDirect(size + size / 8);
-            }
-            contents.clear().limit(size);
-            while (contents.hasRemaining()) {
-                if (file.read(contents) < 0) {
-                    throw new EOFException(segment.path() + " shrank while it was read");
-                }
-            }
-            return contents.flip();
         }
     }
 

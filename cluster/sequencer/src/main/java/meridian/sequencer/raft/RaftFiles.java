@@ -18,15 +18,15 @@ import meridian.platform.Node;
 import meridian.platform.config.ConfigException;
 import meridian.platform.disk.SharedDisk;
 import meridian.platform.disk.SpareFiles;
-import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.util.FileUtils;
+import meridian.sequencer.raft.engine.LogStore.SavedVote;
+import meridian.sequencer.raft.engine.Raft;
+import org.agrona.IoUtil;
 
-/** Ratis's directory, for what Ratis will not do to it by itself. Every method blocks on the disk. */
+/** The directory of the Raft log, and the files beside it. Every method blocks on the disk. */
 final class RaftFiles {
     /** A checkpoint retires four or five segments. */
     private static final int MOST_SPARES = 8;
 
-    private final RaftGroupId groupId;
     private final Path root;
     private final Path current;
     private final Path spent;
@@ -35,13 +35,12 @@ final class RaftFiles {
 
     RaftFiles(Node node) throws IOException {
         Path nodeDirectory = node.config().directory();
-        groupId = groupIdOf(node.cluster());
         root = nodeDirectory.resolve("raft");
-        current = groupDirectory(nodeDirectory, node.cluster()).resolve("current");
+        current = logDirectory(nodeDirectory, node.cluster());
         spent = nodeDirectory.resolve("raft-spent");
         spares = new SpareFiles(nodeDirectory.resolve("raft-spare"), MOST_SPARES);
         lostMark = nodeDirectory.resolve("raft-lost");
-        // Ratis's messages name the group too, so no member could go on alone with the one that it finds.
+        // Raft's messages name the group too, so no member could go on alone with the one that it finds.
         if (Files.notExists(current.getParent())
                 && list(root).stream().anyMatch(group -> Files.isDirectory(group.resolve("current")))) {
             throw new ConfigException("the Raft log in " + root + " was written under another name than '"
@@ -50,18 +49,32 @@ final class RaftFiles {
         }
     }
 
-    private static RaftGroupId groupIdOf(ClusterConfig cluster) {
-        return RaftGroupId.valueOf(UUID.nameUUIDFromBytes(cluster.name().getBytes(StandardCharsets.UTF_8)));
+    static UUID groupOf(ClusterConfig cluster) {
+        return UUID.nameUUIDFromBytes(cluster.name().getBytes(StandardCharsets.UTF_8));
     }
 
-    static Path groupDirectory(Path nodeDirectory, ClusterConfig cluster) {
+    static Path logDirectory(Path nodeDirectory, ClusterConfig cluster) {
         return nodeDirectory
                 .resolve("raft")
-                .resolve(groupIdOf(cluster).getUuid().toString());
+                .resolve(groupOf(cluster).toString())
+                .resolve("current");
     }
 
-    RaftGroupId groupId() {
-        return groupId;
+    Path logDirectory() {
+        return current;
+    }
+
+    VoteFile vote() {
+        return new VoteFile(current.resolve(VoteFile.NAME));
+    }
+
+    /** Begins a log if there is none. The vote is written again, since a killed process may have left it only in the page cache. */
+    SavedVote openVote() throws IOException {
+        Files.createDirectories(current);
+        boolean isNew = segments().isEmpty() && Files.notExists(vote().path());
+        SavedVote saved = isNew ? new SavedVote(0, Raft.NOBODY) : vote().read();
+        vote().save(saved);
+        return saved;
     }
 
     Path root() {
@@ -73,9 +86,7 @@ final class RaftFiles {
     }
 
     void prepareForOpening() throws IOException {
-        // The membership follows from the checkpoint and the log. This file can be older than a peer's checkpoint.
-        Files.deleteIfExists(current.resolve("raft-meta.conf"));
-        if (segments().isEmpty() && !Files.exists(current.resolve("raft-meta"))) {
+        if (segments().isEmpty() && !Files.exists(vote().path())) {
             markLost();
         }
         // What a killed process wrote may be only in the page cache, and will be taken to be on disk.
@@ -120,7 +131,7 @@ final class RaftFiles {
     }
 
     void putBack(Path setAside) throws IOException {
-        FileUtils.deleteFully(root);
+        IoUtil.delete(root.toFile(), false);
         Files.move(setAside, root);
     }
 
@@ -152,7 +163,6 @@ final class RaftFiles {
         }
     }
 
-    /** Ratis makes the log's directories without forcing them. */
     void forceDirectories() throws IOException {
         for (Path directory : List.of(current, current.getParent(), root, root.getParent())) {
             SharedDisk.forceDirectory(directory);

@@ -28,7 +28,7 @@ final class Sealer {
     }
 
     /** @param breaks as read before the caller found that the log is open, and that the lives are on disk */
-    void review(RatisServer open, long life, long breaks, long nowNanos) {
+    void review(RaftServer open, long life, long breaks, long nowNanos) {
         if (sealing || !memory.wantsSeal() || !guard.isTrusted() || nowNanos - triedNanos < PAUSE_NANOS) {
             return;
         }

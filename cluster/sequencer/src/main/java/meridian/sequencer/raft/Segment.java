@@ -1,23 +1,18 @@
 package meridian.sequencer.raft;
 
-import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
+import meridian.sequencer.raft.wire.LogEntry;
+import meridian.sequencer.raft.wire.ProtoReader;
 import org.agrona.collections.LongArrayList;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.thirdparty.com.google.protobuf.WireFormat;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Where each entry of one segment file lies. {@link SegmentScan} has the format. One thread adds entries, and any may read them. */
 final class Segment implements AutoCloseable {
-    private static final int MAX_LENGTH_BYTES = 5;
 
     private final long firstIndex;
 
@@ -27,63 +22,30 @@ final class Segment implements AutoCloseable {
     /** Where each entry begins, and then where the last one ends. Guarded by this. */
     private final LongArrayList bounds = new LongArrayList();
 
-    interface Outline {
-        /** @param namesMembers whether it is a configuration entry */
-        void onEntry(long term, long index, boolean namesMembers) throws IOException;
-    }
-
     Segment(Path path, long firstIndex) throws IOException {
         this.firstIndex = firstIndex;
         reader = new RandomAccessFile(path.toFile(), "r");
         bounds.addLong(SegmentScan.HEADER.length);
     }
 
-    /** Finds the entries of a file that {@link LogRepair} has checked, without reading their bodies. */
-    void load(Path path, Outline outline) throws IOException {
-        try (InputStream file = new BufferedInputStream(Files.newInputStream(path))) {
-            CodedInputStream in = CodedInputStream.newInstance(file);
-            in.skipRawBytes(SegmentScan.HEADER.length);
-            for (int length; !in.isAtEnd() && (length = in.readUInt32()) != 0; ) {
-                int end = in.getTotalBytesRead() + length + Integer.BYTES;
-                in.readTag();
-                long term = in.readUInt64();
-                long index = 0; // Protobuf leaves that out.
-                int field = WireFormat.getTagFieldNumber(in.readTag());
-                if (field == LogEntryProto.INDEX_FIELD_NUMBER) {
-                    index = in.readUInt64();
-                    field = WireFormat.getTagFieldNumber(in.readTag());
-                }
-                if (index != nextIndex()) {
-                    throw new IOException(path + " holds entry " + index + " in the place of " + nextIndex());
-                }
-                in.skipRawBytes(end - in.getTotalBytesRead());
-                add(end);
-                outline.onEntry(term, index, field == LogEntryProto.CONFIGURATIONENTRY_FIELD_NUMBER);
+    /** Finds the entries of a file that {@link LogRepair} has checked. */
+    void load(Path path, ByteBuffer contents, LogOutline outline) throws IOException {
+        UnsafeBuffer file = new UnsafeBuffer(contents, 0, contents.limit());
+        ProtoReader in = new ProtoReader();
+        LogEntry entry = new LogEntry();
+        for (int at = SegmentScan.HEADER.length; at < file.capacity() && file.getByte(at) != 0; add(at)) {
+            int length = (int) in.wrap(file, at, file.capacity() - at).varint();
+            entry.read(file, in.position(), length);
+            if (entry.index() != nextIndex()) {
+                throw new IOException(path + " holds entry " + entry.index() + " in the place of " + nextIndex());
             }
+            outline.add(entry);
+            at = in.position() + length + Integer.BYTES;
         }
     }
 
-    static int mostBytesOf(LogEntryProto entry) {
-        return MAX_LENGTH_BYTES + entry.getSerializedSize() + Integer.BYTES;
-    }
-
-    /** Returns how many bytes it took. */
-    static int encode(LogEntryProto entry, byte[] into) throws IOException {
-        CodedOutputStream out = CodedOutputStream.newInstance(into);
-        out.writeMessageNoTag(entry);
-        int length = out.getTotalBytesWritten();
-        ByteBuffer.wrap(into).putInt(length, checksum(into, length));
-        return length + Integer.BYTES;
-    }
-
-    private static int checksum(byte[] bytes, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, 0, length);
-        return (int) crc.getValue();
-    }
-
     /** Blocks on the disk. Throws if the file no longer holds the entry undamaged. */
-    LogEntryProto read(long index) throws IOException {
+    byte[] read(long index) throws IOException {
         long start;
         byte[] bytes;
         synchronized (this) {
@@ -98,15 +60,16 @@ final class Segment implements AutoCloseable {
             reader.readFully(bytes);
         }
         int length = bytes.length - Integer.BYTES;
-        if (checksum(bytes, length) != ByteBuffer.wrap(bytes).getInt(length)) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes, 0, length);
+        if ((int) crc.getValue() != ByteBuffer.wrap(bytes).getInt(length)) {
             throw new IOException("entry " + index + " fails its checksum");
         }
-        CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes, 0, length).newCodedInput();
-        in.enableAliasing(true);
-        in.readUInt32();
-        LogEntryProto entry = LogEntryProto.parseFrom(in);
-        if (entry.getIndex() != index) {
-            throw new IOException("entry " + entry.getIndex() + " lies in the place of " + index);
+        ProtoReader in = new ProtoReader().wrap(new UnsafeBuffer(bytes), 0, length);
+        in.varint();
+        byte[] entry = Arrays.copyOfRange(bytes, in.position(), length);
+        if (LogEntry.of(entry).index() != index) {
+            throw new IOException("another entry lies in the place of " + index);
         }
         return entry;
     }

@@ -1,14 +1,12 @@
 package meridian.sequencer.raft;
 
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
 import meridian.sequencer.numbering.Entry;
+import meridian.sequencer.raft.wire.LogEntry;
+import meridian.sequencer.raft.wire.ProtoReader;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.WireFormat;
 
 /**
  * How much of a segment file is intact, and whether an interrupted write can explain the rest. The file is
@@ -56,21 +54,20 @@ record SegmentScan(int entries, int intactBytes, boolean damaged) {
 
     /** A damaged length can make an entry seem to reach the zeros. But then its body no longer ends where it does. */
     private static boolean lengthsAgree(ByteBuffer preamble) {
-        CodedInputStream in = CodedInputStream.newInstance(preamble);
+        ProtoReader in = new ProtoReader().wrap(new UnsafeBuffer(preamble), 0, preamble.limit());
         try {
-            long entryEnd = in.readUInt64() + in.getTotalBytesRead();
-            if (in.readTag() != TERM_TAG) {
+            long entryEnd = in.varint() + in.position();
+            if (in.varint() != TERM_TAG) {
                 return false;
             }
-            in.readUInt64();
-            int tag = in.readTag();
+            in.varint();
+            long tag = in.varint();
             if (tag == INDEX_TAG) { // Protobuf leaves out an index of 0.
-                in.readUInt64();
-                tag = in.readTag();
+                in.varint();
+                tag = in.varint();
             }
-            return WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED
-                    && in.readUInt64() + in.getTotalBytesRead() == entryEnd;
-        } catch (IOException notProtobuf) {
+            return ProtoReader.isOfBytes(tag) && in.varint() + in.position() == entryEnd;
+        } catch (IllegalArgumentException notProtobuf) {
             return false;
         }
     }
@@ -109,10 +106,10 @@ record SegmentScan(int entries, int intactBytes, boolean damaged) {
         }
         int body = bodyStart(file, start);
         try {
-            LogEntryProto entry = LogEntryProto.parseFrom(file.slice(body, end - Integer.BYTES - body));
-            return !Entry.isWhole(new UnsafeBuffer(
-                    entry.getStateMachineLogEntry().getLogData().toByteArray()));
-        } catch (IOException notProtobuf) {
+            UnsafeBuffer bytes = new UnsafeBuffer(file, body, end - Integer.BYTES - body);
+            LogEntry entry = new LogEntry().read(bytes, 0, bytes.capacity());
+            return !Entry.isWhole(new UnsafeBuffer(bytes, entry.inputOffset(), entry.inputLength()));
+        } catch (IllegalArgumentException notProtobuf) {
             return true;
         }
     }

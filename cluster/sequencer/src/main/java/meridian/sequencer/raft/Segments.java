@@ -1,6 +1,7 @@
 package meridian.sequencer.raft;
 
 import java.io.IOException;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,45 +10,52 @@ import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.zip.CRC32C;
 import meridian.platform.disk.SharedDisk;
+import meridian.sequencer.raft.wire.ProtoWriter;
 import org.agrona.CloseHelper;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * The files of the Raft log, named and laid out as Ratis's own are. One thread appends and cuts, one drops old segments, and any may
+ * The files of the Raft log, which {@link SegmentScan} describes. One thread appends and cuts, one drops old segments, and any may
  * read. Every method blocks on the disk.
  */
 final class Segments implements AutoCloseable {
     private final Path directory;
     private final long segmentBytes;
-    private final LogKeeper keeper;
+    private final Blanks blanks;
     private final NavigableMap<Long, Segment> byFirstIndex = new ConcurrentSkipListMap<>();
 
     /** The newest segment and its file, unless that has been closed. */
     private Segment open;
 
     private SegmentFile file;
-    private byte[] encoded = {};
+    private final UnsafeBuffer scratch = new UnsafeBuffer(new byte[Long.BYTES]);
+    private final ProtoWriter out = new ProtoWriter();
+    private final CRC32C crc = new CRC32C();
 
-    Segments(Path directory, long segmentBytes, LogKeeper keeper) {
+    Segments(Path directory, long segmentBytes, Blanks blanks) {
         this.directory = directory;
         this.segmentBytes = segmentBytes;
-        this.keeper = keeper;
+        this.blanks = blanks;
     }
 
-    void load(Segment.Outline outline) throws IOException {
+    LogOutline load() throws IOException {
+        LogOutline outline = new LogOutline();
+        SegmentContents contents = new SegmentContents();
         for (SegmentName name : SegmentName.listIn(directory)) {
             if (open != null || (!byFirstIndex.isEmpty() && newest().nextIndex() != name.firstIndex())) {
                 throw new IOException(name.path() + " does not continue the segment before it");
             }
             Segment segment = add(name.path(), name.firstIndex());
-            segment.load(name.path(), outline);
+            segment.load(name.path(), contents.read(name), outline);
             if (name.isOpen()) {
                 resume(segment);
             } else if (segment.nextIndex() != name.lastIndex() + 1) {
                 throw new IOException(name.path() + " ends at entry " + (segment.nextIndex() - 1));
             }
         }
+        return outline;
     }
 
     private Segment add(Path path, long firstIndex) throws IOException {
@@ -62,27 +70,33 @@ final class Segments implements AutoCloseable {
     }
 
     /** It is durable, and can be read, only after {@link #force}. */
-    void append(LogEntryProto entry) throws IOException {
-        if (encoded.length < Segment.mostBytesOf(entry)) {
-            encoded = new byte[2 * Segment.mostBytesOf(entry)];
-        }
-        int length = Segment.encode(entry, encoded);
+    void append(long index, byte[] entry, int offset, int entryBytes) throws IOException {
+        int prefixBytes = out.wrap(scratch, 0).varint(entryBytes).position();
+        int length = prefixBytes + entryBytes + Integer.BYTES;
         if (open != null && open.nextIndex() > open.firstIndex() && file.position() + length > segmentBytes) {
             closeSegment();
         }
         if (open == null) {
-            beginSegment(entry.getIndex());
+            beginSegment(index);
         }
         boolean wasHalfFull = file.position() >= segmentBytes / 2;
-        file.append(encoded, length);
+        crc.reset();
+        crc.update(scratch.byteArray(), 0, prefixBytes);
+        crc.update(entry, offset, entryBytes);
+        file.append(scratch.byteArray(), 0, prefixBytes);
+        file.append(entry, offset, entryBytes);
+        scratch.putInt(0, (int) crc.getValue(), ByteOrder.BIG_ENDIAN);
+        file.append(scratch.byteArray(), 0, Integer.BYTES);
         open.add(file.position());
         if (!wasHalfFull && file.position() >= segmentBytes / 2) {
-            keeper.prepareBlank();
+            blanks.prepare();
         }
     }
 
     void force() throws IOException {
-        file.force();
+        if (open != null) {
+            file.force();
+        }
     }
 
     /** A segment is durable before the next exists, so only the newest can be torn. */
@@ -95,7 +109,7 @@ final class Segments implements AutoCloseable {
 
     private void beginSegment(long firstIndex) throws IOException {
         Path path = SegmentName.whileOpen(directory, firstIndex);
-        file = keeper.placeBlank(path).orElse(null);
+        file = blanks.place(path).orElse(null);
         if (file == null) {
             file = SegmentFile.create(path);
             SharedDisk.forceDirectory(directory); // A file's fsync need not make its name durable.
@@ -148,7 +162,7 @@ final class Segments implements AutoCloseable {
         }
     }
 
-    LogEntryProto read(long index) throws IOException {
+    byte[] read(long index) throws IOException {
         Map.Entry<Long, Segment> holder = byFirstIndex.floorEntry(index);
         if (holder == null) {
             throw new IOException("no segment holds entry " + index);

@@ -6,15 +6,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Calls into Ratis that may wait for the disk, run in the background in the order that one thread offers them. */
+/** Tasks that wait for the disk, run in the background in the order that one thread offers them. */
 final class SlowLane {
     private static final Logger LOG = LoggerFactory.getLogger(SlowLane.class);
-    private static final int MAX_WAITING = 4096;
 
-    /** Longer than Ratis is given to close its log. */
     private static final long STUCK_NANOS = 45_000_000_000L;
 
     /** Time for which the whole process stood still does not count. */
@@ -54,16 +53,7 @@ final class SlowLane {
                 : Optional.of(Arrays.toString(stuck.getStackTrace()));
     }
 
-    /** False if the lane is full. */
-    boolean offer(Task task, Runnable onFailure) {
-        if (waiting.get() >= MAX_WAITING) {
-            return false;
-        }
-        add(task, onFailure);
-        return true;
-    }
-
-    void add(Task task, Runnable onFailure) {
+    void add(Task task, Consumer<Throwable> onFailure) {
         waiting.incrementAndGet();
         last = last.thenRunAsync(
                 () -> {
@@ -72,8 +62,8 @@ final class SlowLane {
                         task.run();
                     } catch (IOException | RuntimeException | Error e) {
                         // An error that escaped would end the chain, and with it every later task, without a word.
-                        LOG.warn("a call into Ratis failed: {}", e.toString());
-                        onFailure.run();
+                        LOG.warn("a write to the disk has failed: {}", e.toString());
+                        onFailure.accept(e);
                     } finally {
                         finished.incrementAndGet();
                         waiting.decrementAndGet();

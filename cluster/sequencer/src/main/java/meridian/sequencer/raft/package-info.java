@@ -1,2 +1,2 @@
-/** Apache Ratis, run over our own links (journal/010). */
+/** Runs the {@linkplain meridian.sequencer.raft.engine Raft engine} on a node's links and disk. Begin with {@link meridian.sequencer.raft.RaftMember}. */
 package meridian.sequencer.raft;

@@ -16,7 +16,7 @@ import meridian.sequencer.apply.RelayCheck;
 import meridian.sequencer.apply.RelayChoice;
 import meridian.sequencer.numbering.TimelineStart;
 import meridian.sequencer.raft.RaftMember;
-import meridian.sequencer.raft.RatisServer;
+import meridian.sequencer.raft.RaftServer;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
@@ -57,7 +57,7 @@ public final class Standby {
     private volatile long heldUntilNanos;
 
     /** The log that takes no input until then. A promotion opens another. */
-    private volatile RatisServer heldLog;
+    private volatile RaftServer heldLog;
 
     private volatile String trouble = "";
 
@@ -113,7 +113,7 @@ public final class Standby {
     }
 
     private boolean isHeld() {
-        RatisServer log = heldLog;
+        RaftServer log = heldLog;
         return log != null && log == raft.server() && node.clock().nanoTime() - heldUntilNanos < 0;
     }
 

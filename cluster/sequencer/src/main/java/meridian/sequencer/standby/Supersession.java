@@ -15,7 +15,7 @@ import meridian.sequencer.apply.Checkpoint;
 import meridian.sequencer.apply.LogEnd;
 import meridian.sequencer.apply.LostRelays;
 import meridian.sequencer.raft.RaftMember;
-import meridian.sequencer.raft.RatisServer;
+import meridian.sequencer.raft.RaftServer;
 import meridian.stream.block.Block;
 import meridian.stream.block.Timelines;
 import meridian.stream.log.SegmentReader;
@@ -79,7 +79,7 @@ public final class Supersession {
 
     /** For the consensus thread, at each survey from when it has heard of the successor. */
     public void onSuccessor(Timelines successor) {
-        RatisServer log = raft.server();
+        RaftServer log = raft.server();
         if (!underWay && log != null) {
             underWay = true;
             node.background().execute(() -> end(log, successor));
@@ -105,7 +105,7 @@ public final class Supersession {
         node.halt(why + ". Start it again, and it will stand by");
     }
 
-    private void end(RatisServer log, Timelines successor) {
+    private void end(RaftServer log, Timelines successor) {
         long firstLost = successor.partsFromAt(applier.timelines());
         Path lost = directory
                 .resolve("abandoned")
@@ -123,7 +123,7 @@ public final class Supersession {
     }
 
     /** False if the log has grown meanwhile, because its leader has yet to hear the news. */
-    private boolean writeOut(RatisServer log, long firstLost, Path lost) throws IOException {
+    private boolean writeOut(RaftServer log, long firstLost, Path lost) throws IOException {
         IoUtil.delete(lost.toFile(), false); // An earlier attempt's.
         Files.createDirectories(lost);
         Checkpoint checkpoint = applier.checkpoints().newest();

@@ -2,8 +2,10 @@ package meridian.sequencer.intake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -345,7 +347,8 @@ class IntakeTest implements ReplicatedLog {
     }
 
     @Override
-    public long append(long inTerm, byte[] entry) {
+    public long append(long inTerm, ByteBuffer bytes) {
+        byte[] entry = Arrays.copyOf(bytes.array(), bytes.limit());
         if (refuseNext || inTerm != term) {
             refuseNext = false;
             return REFUSED;

@@ -8,24 +8,27 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.Setting;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.node.LiveNode;
+import meridian.sequencer.raft.engine.Entries;
+import meridian.sequencer.raft.engine.LogStore.SavedVote;
+import meridian.sequencer.raft.wire.EncodedEntries;
+import meridian.sequencer.raft.wire.LogEntry;
+import meridian.sequencer.rejoin.BootMemory;
+import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
-import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
-import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
-import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftGroupMemberId;
-import org.apache.ratis.server.RaftServerConfigKeys;
-import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.SizeInBytes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,35 +39,39 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class DiskLogTest {
-    private static final int SEGMENT_BYTES = 600_000;
+    private static final long LAST_TERM = 1_000;
 
     @TempDir
     Path directory;
 
-    private final Semaphore writes = new Semaphore(Integer.MAX_VALUE);
-    private final List<LogEntryProto> configurationsAtOpening = new ArrayList<>();
-    private volatile Position lastSynced = Position.NONE;
-    private volatile Throwable failure;
-    private RaftStorage storage;
+    private final Queue<Runnable> heldRounds = new ArrayDeque<>();
+    private final LogThread thread = new LogThread(0, (failed, error) -> this.failure = error);
+    private Executor writer = thread;
+    private LiveNode node;
+    private FileStorage storage;
     private DiskLog log;
+    private Position checkpoint = Position.NONE;
+    private volatile Throwable failure;
 
     @BeforeEach
     void format() throws IOException {
-        storage = RaftStorage.newBuilder()
-                .setDirectory(directory.resolve("raft").toFile())
-                .setOption(RaftStorage.StartupOption.FORMAT)
-                .setStorageFreeSpaceMin(SizeInBytes.ZERO)
+        ClusterConfig cluster = new ClusterLayout(directory)
+                .nodes(NodeRole.SEQUENCER, 1)
+                .set(Setting.SEGMENT_MB, 2)
                 .build();
-        storage.initialize();
+        node = LiveNode.embedded(cluster, "sequencer-1");
+        EmptyLog.write(node.config().directory(), cluster, LAST_TERM);
+        storage = new FileStorage(node, thread);
         open();
     }
 
     @AfterEach
     void close() throws IOException {
-        writes.drainPermits();
-        writes.release(Integer.MAX_VALUE);
+        storage.stall(0);
         log.close();
         storage.close();
+        thread.close();
+        node.close();
     }
 
     /** The model is a list. Appends are not awaited, so they and the cuts meet the log's thread at every point of a round. */
@@ -80,46 +87,54 @@ class DiskLogTest {
             if (random.nextInt(8) == 0) {
                 from = Math.max(committed + 1, from - random.nextInt(random.nextBoolean() ? 4 : 60));
                 model.subList(from, model.size()).clear();
+                log.cutFrom(from, step);
                 term++;
             }
             for (int more = 1 + random.nextInt(5); more > 0; more--) {
                 model.add(random.nextInt(30) == 0 ? members(term, model.size()) : input(term, model.size(), random));
             }
-            int copies = random.nextInt(4) == 0 ? Math.min(3, from - committed - 1) : 0;
-            CompletableFuture<Long> synced = log.append(List.copyOf(model.subList(from - copies, model.size())))
-                    .get(0);
+            append(model.subList(from, model.size()));
             if (step % 25 == 24) {
-                synced.join();
-                assertThat(lastSynced).isEqualTo(new Position(term, model.size() - 1));
+                await(() -> log.syncedIndex() == model.size() - 1);
                 committed = Math.max(committed, model.size() - 1 - random.nextInt(80));
-                log.updateCommitIndex(committed, term, false);
-                log.purge(committed - 100L).join();
-                assertThat(log.getStartIndex()).isLessThanOrEqualTo(Math.max(0, committed - 99));
+                if (committed >= 0) {
+                    checkpoint = new Position(model.get(committed).getTerm(), committed);
+                    log.compact(checkpoint, committed - 100L).run();
+                }
+                assertThat(log.firstIndex()).isLessThanOrEqualTo(Math.max(0, committed - 99));
                 assertHolds(model);
             }
             if (step % 130 == 129) {
-                log.close();
-                open();
+                reopen();
                 assertHolds(model);
-                assertThat(configurationsAtOpening)
-                        .isEqualTo(model.subList((int) log.getStartIndex(), model.size()).stream()
-                                .filter(LogEntryProto::hasConfigurationEntry)
-                                .toList());
             }
         }
-        assertThat(log.getStartIndex()).isPositive();
+        assertThat(log.firstIndex()).isPositive();
         assertThat(failure).isNull();
     }
 
     private void assertHolds(List<LogEntryProto> model) throws IOException {
-        assertThat(log.getFlushIndex()).isEqualTo(model.size() - 1);
-        assertThat(log.entry(log.getStartIndex() - 1)).isNull();
-        assertThat(log.entry(model.size())).isNull();
-        for (LogEntryProto entry : model.subList((int) log.getStartIndex(), model.size())) {
-            assertThat(entry.equals(log.entry(entry.getIndex()))).isTrue();
-            assertThat(log.termAt(entry.getIndex())).isEqualTo(entry.getTerm());
+        assertThat(log.syncedIndex()).isEqualTo(model.size() - 1);
+        assertThat(log.newReader().entry(log.firstIndex() - 1)).isNull();
+        assertThat(log.newReader().entry(model.size())).isNull();
+        for (long index = log.firstIndex(); index < model.size(); ) {
+            Entries read = log.read(index, model.size(), 200_000);
+            for (int i = 0; i < read.count(); i++, index++) {
+                EncodedEntries encoded = (EncodedEntries) read;
+                byte[] bytes = new byte[encoded.length(i)];
+                encoded.buffer().getBytes(encoded.offset(i), bytes);
+                LogEntryProto expected = model.get((int) index);
+                assertThat(ByteBuffer.wrap(bytes).equals(ByteBuffer.wrap(expected.toByteArray())))
+                        .isTrue();
+                assertThat(List.of(log.termAt(index), read.term(i))).containsOnly(expected.getTerm());
+                assertThat(log.namesMembers(index)).isEqualTo(expected.hasConfigurationEntry());
+            }
         }
-        long next = log.getStartIndex();
+        model.subList((int) log.firstIndex(), model.size()).stream()
+                .filter(LogEntryProto::hasConfigurationEntry)
+                .reduce((earlier, later) -> later)
+                .ifPresent(newest -> assertThat(log.members()).isEqualTo(membersAt(newest.getIndex())));
+        long next = log.firstIndex();
         for (SegmentName name : segments()) {
             SegmentScan scan = SegmentScan.of(ByteBuffer.wrap(Files.readAllBytes(name.path())));
             assertThat(scan.damaged()).isFalse();
@@ -130,141 +145,140 @@ class DiskLogTest {
     }
 
     @Test
-    void anEntryThatIsReplacedWhileItIsWrittenNeverCountsAsOnDisk() {
+    void anEntryThatIsReplacedWhileItIsWrittenNeverCountsAsOnDisk() throws Exception {
         Random random = new Random(1);
-        log.appendEntry(input(1, 0, random)).join();
-        writes.drainPermits();
-        CompletableFuture<Long> replaced = log.appendEntry(input(1, 1, random));
-        awaitHeldUp();
+        append(List.of(input(1, 0, random)));
+        writer = heldRounds::add;
+        reopen();
+        storage.stall(Long.MAX_VALUE / 2);
+        append(List.of(input(1, 1, random)));
+        Thread round = new Thread(heldRounds.remove());
+        round.start();
+        await(() -> round.getState() == Thread.State.TIMED_WAITING);
 
-        CompletableFuture<Long> replacement = log.appendEntry(input(2, 1, random));
-        writes.release();
-        while (writes.availablePermits() > 0) {
-            LockSupport.parkNanos(100_000);
-        }
-        awaitHeldUp();
+        log.cutFrom(1, 1);
+        append(List.of(input(2, 1, random)));
+        storage.stall(0);
+        round.join();
 
-        assertThat(replaced).isCompletedExceptionally();
-        assertThat(replacement).isNotDone();
-        assertThat(log.getFlushIndex()).isZero();
-        writes.release();
-        assertThat(replacement.join()).isOne();
-        assertThat(lastSynced).isEqualTo(new Position(2, 1));
+        assertThat(log.syncedIndex()).isZero();
+        heldRounds.remove().run();
+        assertThat(log.syncedIndex()).isOne();
+        reopen();
+        assertThat(log.last()).isEqualTo(new Position(2, 1));
     }
 
     @Test
-    void aCopyIsAnsweredOnlyOnceTheOriginalIsOnDisk() {
-        LogEntryProto entry = input(1, 0, new Random(1));
-        writes.drainPermits();
-        CompletableFuture<Long> original = log.appendEntry(entry);
+    void aVotePassesEntriesButNoEntryPassesTheVoteOfItsTerm() throws IOException {
+        writer = heldRounds::add;
+        reopen();
+        append(List.of(members(LAST_TERM, 0), members(LAST_TERM + 1, 1)));
+        heldRounds.remove().run();
+        assertThat(log.syncedIndex()).isZero();
 
-        CompletableFuture<Long> copy = log.appendEntry(entry);
-
-        awaitHeldUp();
-        assertThat(copy).isNotDone();
-        writes.release();
-        assertThat(copy.join()).isZero();
-        assertThat(original).isCompleted();
+        log.saveVote(LAST_TERM + 1, 3);
+        assertThat(new RaftFiles(node).vote().read()).isEqualTo(new SavedVote(LAST_TERM + 1, 3));
+        heldRounds.remove().run();
+        assertThat(log.syncedIndex()).isOne();
     }
 
     @Test
-    void aCommittedEntryIsNotTakenBack() {
-        log.appendEntry(members(1, 0)).join();
-        log.updateCommitIndex(0, 1, false);
+    void aVoteThatIsOlderThanTheLogCountsAsOneOfItsLastTerm() throws IOException {
+        append(List.of(members(7, 0)));
+        new RaftFiles(node).vote().save(new SavedVote(2, 3));
+        reopen();
 
-        assertThatThrownBy(() -> log.appendEntry(members(2, 0))).hasMessageContaining("is committed");
-        assertThat(log.termAt(0)).isOne();
+        assertThat(log.savedVote().term()).isEqualTo(7);
     }
 
     @Test
     void aNewTermGoesOnInTheSameSegment() throws IOException {
-        log.append(List.of(members(1, 0), members(2, 1), members(5, 2))).get(0).join();
+        append(List.of(members(1, 0), members(2, 1), members(5, 2)));
+        await(() -> log.syncedIndex() == 2);
 
         assertThat(segments()).hasSize(1);
     }
 
     @Test
     void damageAfterTheOpeningIsFoundWhenTheEntryIsRead() throws IOException {
-        log.appendEntry(input(1, 0, new Random(1))).join();
-        log.close();
-        open();
+        append(List.of(input(1, 0, new Random(1))));
+        reopen();
         Path path = segments().get(0).path();
         byte[] bytes = Files.readAllBytes(path);
         bytes[bytes.length - 10] ^= 1;
         Files.write(path, bytes);
 
-        assertThatThrownBy(() -> log.entry(0)).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(() -> log.newReader().entry(0)).isInstanceOf(UncheckedIOException.class);
     }
 
     @Test
     void aFailedWriteIsReportedAndFinal() throws IOException {
-        Path obstacle = Files.createDirectory(SegmentName.whileOpen(current(), 0));
-        assertThatThrownBy(log.appendEntry(members(1, 0))::join).hasCauseInstanceOf(IOException.class);
+        writer = Runnable::run;
+        reopen();
+        Path obstacle = Files.createDirectory(SegmentName.whileOpen(new RaftFiles(node).logDirectory(), 0));
+        append(List.of(members(1, 0)));
         Files.delete(obstacle);
+        append(List.of(members(1, 1)));
 
         assertThat(failure).isInstanceOf(IOException.class);
-        assertThat(log.appendEntry(members(1, 1))).isCompletedExceptionally();
-        assertThat(log.getFlushIndex()).isEqualTo(-1);
+        assertThat(log.syncedIndex()).isEqualTo(-1);
     }
 
-    private void awaitHeldUp() {
-        while (!writes.hasQueuedThreads()) {
+    @Test
+    void aSecondProcessLeavesTheLogAlone() throws IOException {
+        append(List.of(members(1, 0)));
+
+        try (FileStorage second = new FileStorage(node, thread)) {
+            assertThatThrownBy(() -> second.open(Position.NONE)).hasMessageContaining("another process");
+        }
+        reopen();
+        assertThat(log.last()).isEqualTo(new Position(1, 0));
+    }
+
+    private void append(List<LogEntryProto> entries) {
+        EncodedEntries encoded = RatisEntries.encode(entries);
+        for (int i = 0; i < encoded.count(); i++) {
+            log.append(encoded, i);
+        }
+        log.flush();
+    }
+
+    private void reopen() throws IOException {
+        log.close();
+        open();
+    }
+
+    private void open() throws IOException {
+        Executor atOnce = Runnable::run;
+        var helpers = new DiskLog.Helpers(writer, new SlowLane(atOnce), atOnce, () -> {}, cause -> failure = cause);
+        RaftStorage.Opened opened = storage.open(checkpoint);
+        assertThat(opened.damaged()).isFalse();
+        log = new DiskLog(opened, checkpoint, Membership.UNKNOWN, BootMemory.none(), helpers);
+    }
+
+    private static void await(BooleanSupplier condition) {
+        while (!condition.getAsBoolean()) {
+            assertThat(Thread.interrupted()).as("timed out").isFalse();
             LockSupport.parkNanos(100_000);
         }
     }
 
-    private void open() throws IOException {
-        RaftProperties properties = new RaftProperties();
-        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(SEGMENT_BYTES));
-        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
-        Hooks hooks = new Hooks(Position.NONE, () -> {}, () -> {}, cause -> failure = cause).keptBy(new LogKeeper() {
-            private int segments;
-
-            @Override
-            public void beforeWriting() {
-                writes.acquireUninterruptibly();
-            }
-
-            @Override
-            public void onSynced(Position last) {
-                lastSynced = last;
-            }
-
-            @Override
-            public Optional<SegmentFile> placeBlank(Path path) throws IOException {
-                return ++segments % 2 == 0 ? Optional.of(SegmentFile.blank(path, SEGMENT_BYTES)) : Optional.empty();
-            }
-        });
-        RaftGroupMemberId member = RaftGroupMemberId.valueOf(Protos.peerId(1), RaftGroupId.randomId());
-        log = new DiskLog(member, storage, properties, hooks, () -> {});
-        configurationsAtOpening.clear();
-        log.open(-1, configurationsAtOpening::add);
-    }
-
-    private Path current() {
-        return storage.getStorageDir().getCurrentDir().toPath();
-    }
-
     private List<SegmentName> segments() throws IOException {
-        return SegmentName.listIn(current());
+        return new RaftFiles(node).segments();
     }
 
     /** From a few bytes to more than a segment. */
     private static LogEntryProto input(long term, long index, Random random) {
         byte[] bytes = new byte[20 + random.nextInt(random.nextInt(60) == 0 ? 1 << 20 : 1 << random.nextInt(18))];
         random.nextBytes(bytes);
-        return LogEntryProto.newBuilder()
-                .setTerm(term)
-                .setIndex(index)
-                .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder().setLogData(ByteString.copyFrom(bytes)))
-                .build();
+        return RatisEntries.input(term, index, bytes);
     }
 
-    private static LogEntryProto members(long term, long index) {
-        return LogEntryProto.newBuilder()
-                .setTerm(term)
-                .setIndex(index)
-                .setConfigurationEntry(RaftConfigurationProto.getDefaultInstance())
-                .build();
+    private static LogEntryProto members(long term, long index) throws IOException {
+        return LogEntryProto.parseFrom(LogEntry.naming(membersAt(index), term, index));
+    }
+
+    private static Membership membersAt(long index) {
+        return Membership.of(List.of(1, 2, 3 + (int) index));
     }
 }

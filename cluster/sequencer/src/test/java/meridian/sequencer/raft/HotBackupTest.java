@@ -6,27 +6,20 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
-import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.sequencer.peer.Lives;
 import meridian.sequencer.peer.Peers;
+import meridian.sequencer.raft.engine.Append;
 import meridian.sequencer.rejoin.BootMemory;
-import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.sequencer.rejoin.Report;
-import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,14 +36,12 @@ class HotBackupTest {
     private static final int SELF = 1;
     private static final int LEADER = 2;
 
-    private record Base(Position position, Membership membership) implements RaftMember.Base {}
-
     @TempDir
     Path directory;
 
     private ClusterConfig cluster;
     private LiveNode node;
-    private Network network;
+    private OneMember one;
     private Peers peers;
     private RejoinGuard guard;
     private RaftMember member;
@@ -75,7 +66,7 @@ class HotBackupTest {
     @AfterEach
     void stop() {
         node.close();
-        network.close();
+        one.network().close();
     }
 
     @Test
@@ -104,7 +95,7 @@ class HotBackupTest {
     void aDiskThatHasForgottenAReplacedPeerIsNotBelieved() throws IOException {
         backUp("lives");
         peers.roll().learn(Lives.UNKNOWN.with(LEADER, 17));
-        runUntil(() -> member.settledLives().of(LEADER) == 17 && member.isSealed());
+        one.runUntil(() -> member.settledLives().of(LEADER) == 17 && member.isSealed());
 
         restoreAndStart("lives");
 
@@ -113,37 +104,27 @@ class HotBackupTest {
 
     private void start() throws IOException {
         node = LiveNode.embedded(cluster, "sequencer-1");
-        network = node.newNetwork();
         BootMemory memory = BootMemory.in(Files.createDirectories(directory.resolve("memory")), node);
         guard = new RejoinGuard(false, memory);
-        peers = new Peers(
-                node, network, memory.recalled().map(BootMemory.Promises::life).orElse(Lives.NO_LIFE));
-        Base nothing = new Base(Position.NONE, Membership.UNKNOWN);
-        member = new RaftMember(node, peers, guard, () -> nothing, Optional.empty(), () -> {});
-        node.onStop(member);
-        member.reopenSoon();
-        runUntil(() -> member.server() != null);
+        one = OneMember.on(node, guard, OneMember.NOTHING);
+        peers = one.peers();
+        member = one.member();
+        one.open();
     }
 
     private void acknowledge(Position previous, Position last) throws IOException {
-        RaftGroupMemberId leader = RaftGroupMemberId.valueOf(Protos.peerId(LEADER), new RaftFiles(node).groupId());
-        AppendEntriesRequestProto.Builder request = AppendEntriesRequestProto.newBuilder()
-                .setServerRequest(Protos.envelope(leader, Protos.peerId(SELF)))
-                .setLeaderTerm(last.term())
-                .setLeaderCommit(-1);
-        if (!previous.equals(Position.NONE)) {
-            request.setPreviousLog(Protos.termIndex(previous).toProto());
-        }
-        for (long index = previous.index() + 1; index <= last.index(); index++) {
-            request.addEntries(LogEntryProto.newBuilder()
-                    .setTerm(last.term())
-                    .setIndex(index)
-                    .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder()
-                            .setClientId(ClientId.randomId().toByteString())));
-        }
-        assertThat(member.server().append(request.build()).join().getMatchIndex())
-                .isEqualTo(last.index());
-        runUntil(member::isSealed);
+        Append append = new Append();
+        append.term = last.term();
+        append.previousTerm = previous.term();
+        append.previousIndex = previous.index();
+        append.committedIndex = -1;
+        append.entries = RatisEntries.encode(LongStream.rangeClosed(previous.index() + 1, last.index())
+                .mapToObj(index -> RatisEntries.input(last.term(), index, new byte[0]))
+                .toList());
+        member.server().step(raft -> raft.onAppend(LEADER, 1, append));
+        assertThat(member.last()).isEqualTo(last);
+        one.runUntil(() -> member.unsyncedEntries() == 0);
+        one.runUntil(member::isSealed);
     }
 
     private void backUp(String name) throws IOException {
@@ -161,14 +142,5 @@ class HotBackupTest {
         FileUtils.deleteFully(original);
         Files.move(directory.resolve("backup"), original);
         start();
-    }
-
-    private void runUntil(BooleanSupplier condition) {
-        while (!condition.getAsBoolean()) {
-            assertThat(Thread.interrupted()).as("timed out").isFalse();
-            network.poll(1_000_000);
-            peers.runTasks();
-            member.replicate(System.nanoTime());
-        }
     }
 }

@@ -23,8 +23,7 @@ class RaftFilesTest {
                 new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 1).build();
         try (LiveNode node = LiveNode.embedded(cluster, "sequencer-1")) {
             RaftFiles files = new RaftFiles(node);
-            Path current = Files.createDirectories(
-                    files.root().resolve(files.groupId().getUuid().toString()).resolve("current"));
+            Path current = Files.createDirectories(files.logDirectory());
             Path written = write(current.resolve("log_inprogress_7"), "RaftLog1 and an entry");
             Path next = current.resolve("log_inprogress_8");
             Path spare = write(files.takeSpare(), "spare");

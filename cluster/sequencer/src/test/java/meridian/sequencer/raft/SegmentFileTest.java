@@ -29,7 +29,7 @@ class SegmentFileTest {
             assertHolds(path, written);
             for (int length : new int[] {1, 4087, 4096, 9000, 3, 262_144, 100, 300_000, 5, 200_000, 7}) {
                 byte[] bytes = randomBytes(random, length);
-                segment.append(bytes, length);
+                segment.append(bytes, 0, length);
                 segment.force();
                 written.write(bytes);
                 assertThat(segment.position()).isEqualTo(written.size());

@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
-import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
-import meridian.sequencer.peer.Peers;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
@@ -22,8 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** A JVM of its own takes its names from a file. When that becomes a pipe, every look-up hangs. */
 class SilentNameServerTest {
     private static final String OPENED = "the log is open";
-
-    private record Base(Position position, Membership membership) implements RaftMember.Base {}
 
     @Test
     void aNewcomerOpensItsLogAtACheckpointThatDoesNotNameIt(@TempDir Path directory) throws Exception {
@@ -56,21 +51,13 @@ class SilentNameServerTest {
                 .nodes(NodeRole.SEQUENCER, 1)
                 .build();
         LiveNode node = LiveNode.embedded(cluster, "sequencer-1");
-        Network network = node.newNetwork();
-        Peers peers = new Peers(node, network);
-        Base checkpoint = new Base(new Position(1, 100), Membership.of(List.of(7, 8, 9)));
-        RaftMember member =
-                new RaftMember(node, peers, new RejoinGuard(false), () -> checkpoint, Optional.empty(), () -> {});
-        // Ratis asks for the name of the machine once, as the process starts.
-        Class.forName("org.apache.ratis.server.storage.RaftStorageDirectoryImpl");
+        var checkpoint = new OneMember.Base(new Position(1, 100), Membership.of(List.of(7, 8, 9)));
+        OneMember newcomer = OneMember.on(node, new RejoinGuard(false), checkpoint);
+
         Files.delete(hosts);
         new ProcessBuilder("mkfifo", hosts.toString()).start().waitFor();
 
-        member.reopenSoon();
-        while (member.server() == null) {
-            network.poll(1_000_000);
-            peers.runTasks();
-        }
+        newcomer.open();
         System.out.println(OPENED);
         System.exit(0);
     }

@@ -18,8 +18,8 @@ class SlowLaneTest {
                 () -> {
                     throw new NoClassDefFoundError();
                 },
-                () -> done.add("failure"));
-        lane.add(() -> done.add("next"), () -> {});
+                cause -> done.add("failure"));
+        lane.add(() -> done.add("next"), cause -> {});
 
         assertThat(done).containsExactly("failure", "next");
     }
@@ -34,7 +34,7 @@ class SlowLaneTest {
                     begun.release();
                     end.acquireUninterruptibly();
                 },
-                () -> {});
+                cause -> {});
         begun.acquireUninterruptibly();
         try {
             assertThat(lane.whereStuck(SECONDS.toNanos(600))).isEmpty();

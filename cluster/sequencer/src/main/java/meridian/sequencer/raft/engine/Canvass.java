@@ -66,6 +66,14 @@ final class Canvass {
         return vote.granted() && (!emptyLog || state.committedIndex() == LogStore.NO_INDEX);
     }
 
+    /** An earlier request has gone with the link before. */
+    void onLinkOpened(int voter) {
+        if (quorum.isMember(voter)) {
+            possible.set(voter);
+            state.outbox.voteWanted(voter, request);
+        }
+    }
+
     /** The voter may have forgotten its vote. */
     void onLinkClosed(int voter) {
         granted.clear(voter);

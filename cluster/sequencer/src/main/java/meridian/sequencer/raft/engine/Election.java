@@ -39,6 +39,11 @@ final class Election {
         return begin(true);
     }
 
+    /** Returns whether it stands. A round that is under way is left to end. */
+    boolean beginEarly() {
+        return !state.isCandidate() && state.isVoteSaved() && begin(false);
+    }
+
     private boolean begin(boolean binding) {
         if (!mayStand()) {
             state.follow(state.term(), Raft.NOBODY);
@@ -77,6 +82,12 @@ final class Election {
         if (state.isCandidate()) {
             canvass.onReport(voter, call);
             review();
+        }
+    }
+
+    void onLinkOpened(int voter) {
+        if (state.isCandidate()) {
+            canvass.onLinkOpened(voter);
         }
     }
 

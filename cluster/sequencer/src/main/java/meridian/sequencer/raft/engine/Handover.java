@@ -25,6 +25,10 @@ final class Handover {
         return successor != Raft.NOBODY;
     }
 
+    boolean isAwaited() {
+        return isUnderWay() && (state.leads() || (state.leaderId() == Raft.NOBODY && state.nowNanos() < deadlineNanos));
+    }
+
     void review() {
         if (state.nowNanos() >= deadlineNanos) {
             successor = Raft.NOBODY;

@@ -37,7 +37,8 @@ final class LeaderContact {
         return hungUp;
     }
 
+    /** While its own vote is being saved, an election is about to make one. */
     boolean hearsALeader() {
-        return state.leads() || (!hungUp && state.nowNanos() < believedUntilNanos);
+        return state.leads() || !state.isVoteSaved() || (!hungUp && state.nowNanos() < believedUntilNanos);
     }
 }

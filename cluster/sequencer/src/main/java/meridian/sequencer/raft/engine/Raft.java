@@ -113,6 +113,8 @@ public final class Raft {
     public void onLinkOpened(int peer) {
         if (leads()) {
             leader.onLinkOpened(peer);
+        } else {
+            election.onLinkOpened(peer);
         }
     }
 
@@ -150,10 +152,19 @@ public final class Raft {
         return state.log.lastIndex();
     }
 
-    /** Stands at once, as if the leader of that term had asked. Returns false if a later term has begun, or the member may not stand. */
+    /**
+     * Stands without waiting for the timer: as if the leader of that term had asked, or with a pre-vote if its election has come to
+     * nothing. Returns false if a later term has begun, that election may yet end well, or the member may not stand.
+     */
     public boolean stand(long afterTerm) {
         Position last = state.log.last();
-        return afterTerm > 0 && last.term() == afterTerm && election.succeed(last);
+        if (afterTerm != state.term() || leads()) {
+            return false;
+        } else if (afterTerm > 0 && last.term() == afterTerm) {
+            return election.succeed(last);
+        }
+        boolean awaitsAnother = (state.hasVotedForAnother() || leaderId() != NOBODY) && !contact.hasHungUp();
+        return !awaitsAnother && election.beginEarly();
     }
 
     /** Returns whether a handover has begun. It abandons a change of members that is not yet in the log. */
@@ -191,8 +202,9 @@ public final class Raft {
         return leads() && leader.takesInput();
     }
 
+    /** It lasts beyond this member's lead, until another leader is known or the time is up. */
     public boolean isHandingOver() {
-        return leads() && leader.handover.isUnderWay();
+        return leader != null && leader.handover.isAwaited();
     }
 
     public boolean wasHandedTheLeadOf(long term) {

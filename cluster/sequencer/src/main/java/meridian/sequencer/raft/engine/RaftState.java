@@ -28,6 +28,7 @@ final class RaftState {
     private Quorum quorum;
     private long nowNanos;
     private long timerDueNanos;
+    private long savingSinceNanos;
 
     RaftState(int self, LogStore log, Outbox outbox, Guard guard, Timing timing, RandomGenerator random) {
         this.self = self;
@@ -94,13 +95,22 @@ final class RaftState {
             guard.onTerm(inTerm);
             term = inTerm;
             votedFor = candidate;
+            savingSinceNanos = nowNanos;
             voteSaved = false;
             log.saveVote(term, votedFor);
         }
     }
 
     void onVoteSaved(long inTerm, int candidate) {
-        voteSaved |= inTerm == term && candidate == votedFor;
+        if (!voteSaved && inTerm == term && candidate == votedFor) {
+            voteSaved = true;
+            // The others may well take as long again, and to stand against them would start everybody's writing afresh.
+            timerDueNanos += 2 * (nowNanos - savingSinceNanos);
+        }
+    }
+
+    boolean hasVotedForAnother() {
+        return votedFor != Raft.NOBODY && votedFor != self;
     }
 
     boolean isVoteSaved() {
@@ -158,10 +168,12 @@ final class RaftState {
     }
 
     void restartTimer(int timeouts) {
-        timerDueNanos = nowNanos + timeouts * random.nextLong(timing.shortestTimerNanos(), timing.longestTimerNanos());
+        long nanos = timeouts * random.nextLong(timing.shortestTimerNanos(), timing.longestTimerNanos());
+        timerDueNanos = nowNanos + nanos;
     }
 
+    /** The timer stands still while this member's own vote is being saved. */
     long timerDueNanos() {
-        return timerDueNanos;
+        return voteSaved ? timerDueNanos : Long.MAX_VALUE;
     }
 }
