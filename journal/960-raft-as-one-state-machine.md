@@ -3,7 +3,7 @@
 ## The problem
 
 The code that decides whether an order survives is shared among several threads, under the lock of a Ratis server that we reach into by reflection. So the simulation cannot run it, and a failure such as [P11](bugs/P11-no-leader-just-after-an-admission.md) cannot be replayed.
-We wrote an engine with no lock, clock or file, which is meant to keep today's messages and files. **The product does not use it yet.** It is in [experiments/own-raft](../experiments/own-raft), whose README says what is left to do. It has 1,755 lines, and its largest file has 233.
+We wrote an engine with no lock, clock or file, which is meant to keep today's messages and files. [Journal 1040](1040-the-sequencer-runs-its-own-raft.md) says how the product came to use it. At first it was `experiments/own-raft`, which commit 61da1fc0b has with these tests. It had 1,755 lines, and its largest file had 233.
 
 ## Choices
 

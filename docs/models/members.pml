@@ -1,5 +1,5 @@
 /*
- * Changes of members as Ratis makes them (docs/sequencer.md). docs/models/check runs it.
+ * Changes of members as the leader makes them (docs/sequencer.md). docs/models/check runs it.
  *
  * A change is two entries: a joint one, which needs majorities of both the old voters and the new, and once that is
  * committed one with the new alone. A leader's first entry names only the new voters of its log, whether or not the joint

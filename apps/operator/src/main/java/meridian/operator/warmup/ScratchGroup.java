@@ -35,7 +35,7 @@ final class ScratchGroup implements AutoCloseable {
 
     private static final int MEMBERS = 3;
 
-    /** Ratis logs under these, so they are unlike a real member's. */
+    /** They log under these, so they are unlike a real member's. */
     private static final int FIRST_ID = 901;
 
     private static final long SEGMENT_MB = 2;

@@ -104,7 +104,7 @@ public final class SharedDisk {
     }
 
     /** Somebody's backup may be a link to the same bytes. */
-    static boolean isOnlyName(Path path) throws IOException {
+    public static boolean isOnlyName(Path path) throws IOException {
         return path.getFileSystem().supportedFileAttributeViews().contains("unix")
                 && Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
                 && Files.getAttribute(path, "unix:nlink").equals(1);

@@ -56,6 +56,7 @@ public final class Leadership implements ReplicatedLog {
 
     private long appendedIndex = REFUSED;
     private volatile long appendedTerm = NOT_LEADING;
+    private long reviewedTerm;
     private long flushedIndex;
     private int slowDiskScore;
     private long steppedAsideNanos;
@@ -201,6 +202,10 @@ public final class Leadership implements ReplicatedLog {
      * yet to write its first entry.
      */
     void review(RaftServer server, Optional<String> unfit, long reach, long nowNanos) {
+        if (server.term() != reviewedTerm) {
+            reviewedTerm = server.term();
+            slowDiskScore = 0;
+        }
         int majority = server.membership().voters().size() / 2 + 1;
         boolean holdingUp = server.flushedIndex() == flushedIndex && server.followersAheadOfDisk() >= majority;
         flushedIndex = server.flushedIndex();

@@ -44,7 +44,7 @@ public final class RaftServer {
     private final LogReader appliersReader;
     private final Runnable onCommit;
     private final List<Order> orders = new ArrayList<>();
-    private Standing logged;
+    private long loggedTerm;
     private boolean retired;
 
     private volatile Standing standing;
@@ -75,7 +75,6 @@ public final class RaftServer {
                 node.clock().nanoTime());
         appliersReader = log.newReader();
         standing = new Standing(raft.term(), Raft.NOBODY, false, false);
-        logged = standing;
         committedIndex = raft.committedIndex();
     }
 
@@ -95,13 +94,9 @@ public final class RaftServer {
         if (!orders.isEmpty()) {
             reviewOrders();
         }
-        if (logged.term() != standing.term() || logged.leaderId() != standing.leaderId()) {
-            logged = standing;
-            LOG.info(
-                    "sequencer {} is in term {}, whose leader is {}",
-                    self,
-                    logged.term(),
-                    logged.leaderId() == Raft.NOBODY ? "unknown" : logged.leaderId());
+        if (loggedTerm != standing.term() && standing.leaderId() != Raft.NOBODY && !standing.leads()) {
+            loggedTerm = standing.term();
+            LOG.info("sequencer {} follows {} in term {}", self, standing.leaderId(), loggedTerm);
         }
         return work;
     }

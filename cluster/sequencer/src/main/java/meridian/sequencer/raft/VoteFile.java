@@ -15,7 +15,7 @@ import meridian.sequencer.raft.engine.Raft;
 
 /**
  * The term and the vote, as two Java properties. Orders wait while a vote is saved, so the file has one length and is overwritten in
- * place, which takes one write of one sector. Every method blocks on the disk.
+ * place, which takes one write of one sector, unless a backup links to it. Every method blocks on the disk.
  */
 record VoteFile(Path path) {
     static final String NAME = "raft-meta";
@@ -39,7 +39,7 @@ record VoteFile(Path path) {
         String candidate = vote.candidate() == Raft.NOBODY ? "" : Integer.toString(vote.candidate());
         String lines = "term=" + vote.term() + "\nvotedFor=" + candidate + "\n";
         byte[] padded = (lines + "\n".repeat(BYTES - lines.length())).getBytes(StandardCharsets.US_ASCII);
-        if (path.toFile().length() != BYTES) {
+        if (path.toFile().length() != BYTES || !SharedDisk.isOnlyName(path)) {
             SharedDisk.replace(path, padded);
             return;
         }

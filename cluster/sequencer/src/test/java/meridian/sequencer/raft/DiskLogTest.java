@@ -192,6 +192,16 @@ class DiskLogTest {
     }
 
     @Test
+    void aVoteIsNotWrittenOverABackupsLinkToTheLast() throws IOException {
+        VoteFile file = new RaftFiles(node).vote();
+        VoteFile backup = new VoteFile(Files.createLink(directory.resolve("backup"), file.path()));
+
+        log.saveVote(LAST_TERM + 1, 3);
+
+        assertThat(List.of(backup.read().term(), file.read().term())).containsExactly(LAST_TERM, LAST_TERM + 1);
+    }
+
+    @Test
     void aNewTermGoesOnInTheSameSegment() throws IOException {
         append(List.of(members(1, 0), members(2, 1), members(5, 2)));
         await(() -> log.syncedIndex() == 2);

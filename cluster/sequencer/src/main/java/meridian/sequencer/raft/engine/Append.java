@@ -5,7 +5,7 @@ public final class Append {
     /** How many bytes of entries, and heartbeats, the leader has sent this follower in its term. */
     public long call;
 
-    /** Ratis's call ID, which the answer echoes. A leader puts its term here, to know answers to an earlier term on the same link. */
+    /** The answer echoes it. A leader puts its term here, to know answers to an earlier term on the same link. */
     public long callId;
 
     public long term;

@@ -27,6 +27,7 @@ final class Canvass {
     private final BitSet awaited = new BitSet();
     private long reportCall;
     private int confirmationsLeft;
+    private long reminderDueNanos;
 
     Canvass(RaftState state, boolean binding, LongSupplier calls) {
         this.state = state;
@@ -88,6 +89,7 @@ final class Canvass {
     private void choose() {
         if (chosen.isEmpty() && quorum.isMajority(granted)) {
             chosen.or(granted);
+            reminderDueNanos = state.nowNanos() + state.timing.heartbeatNanos();
             confirmationsLeft = isBinding() && chosen.cardinality() > 2 ? CONFIRMATIONS : 0;
             askForReports();
         }
@@ -99,6 +101,16 @@ final class Canvass {
             awaited.or(chosen);
             awaited.clear(state.self);
             awaited.stream().forEach(voter -> state.outbox.reportWanted(voter, reportCall));
+        }
+    }
+
+    /** On slow machines the confirmations outlast the voters' timers, which a repeated request starts again. */
+    void remindChosen() {
+        if (!chosen.isEmpty() && state.nowNanos() >= reminderDueNanos) {
+            reminderDueNanos = state.nowNanos() + state.timing.timeoutNanos() / 4;
+            chosen.stream()
+                    .filter(voter -> voter != state.self)
+                    .forEach(voter -> state.outbox.voteWanted(voter, request));
         }
     }
 

@@ -85,6 +85,19 @@ final class Election {
         }
     }
 
+    /** Of two whose pre-votes cross, the lesser gives up, or they would split the vote. */
+    void giveWay() {
+        if (state.isCandidate() && !canvass.isBinding()) {
+            state.follow(state.term(), Raft.NOBODY);
+        }
+    }
+
+    void remindVoters() {
+        if (state.isCandidate() && state.isVoteSaved()) {
+            canvass.remindChosen();
+        }
+    }
+
     void onLinkOpened(int voter) {
         if (state.isCandidate()) {
             canvass.onLinkOpened(voter);

@@ -42,7 +42,7 @@ final class Follower {
             return;
         }
         state.follow(append.term, leader);
-        contact.onAppend(link);
+        contact.onSign(link);
         forgetEarlierLeader();
         if (reachesTooFarBack(append)) {
             answerAtOnce(link, append, Result.INCONSISTENCY, term, NO_INDEX, state.committedIndex() + 1);

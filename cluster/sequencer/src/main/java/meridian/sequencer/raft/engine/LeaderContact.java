@@ -12,16 +12,12 @@ final class LeaderContact {
         this.state = state;
     }
 
-    void onAppend(long overLink) {
-        onVoteGiven(overLink);
-        believedUntilNanos = state.nowNanos() + state.timing.shortestTimerNanos();
-    }
-
-    /** A pre-vote is no such sign, or one that keeps asking and cannot win would keep this member from standing. */
-    void onVoteGiven(long overLink) {
+    /** For an append, or a vote that is given. A pre-vote is no such sign, or one that keeps asking and cannot win would keep this member from standing. */
+    void onSign(long overLink) {
         link = overLink;
         hungUp = false;
         signs++;
+        believedUntilNanos = state.nowNanos() + state.timing.shortestTimerNanos();
         state.restartTimer(1);
     }
 
@@ -37,8 +33,10 @@ final class LeaderContact {
         return hungUp;
     }
 
-    /** While its own vote is being saved, an election is about to make one. */
-    boolean hearsALeader() {
-        return state.leads() || !state.isVoteSaved() || (!hungUp && state.nowNanos() < believedUntilNanos);
+    /** Whether it counts on somebody else than the one on that link. While its own vote is being saved, an election is about to end. */
+    boolean countsOnAnotherThan(long askingLink) {
+        return state.leads()
+                || !state.isVoteSaved()
+                || (!hungUp && askingLink != link && state.nowNanos() < believedUntilNanos);
     }
 }

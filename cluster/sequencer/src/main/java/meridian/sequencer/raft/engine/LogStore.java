@@ -6,8 +6,8 @@ import meridian.sequencer.rejoin.Position;
 
 /**
  * The log, the term and the vote. No method blocks or calls back. A write shows at once to every reader here, and is reported to
- * {@link Raft} when it is durable. <b>Writes become durable in the order in which they were made,</b> so no disk holds an entry of a
- * later term than its own. When an engine is made, all that the store holds is durable.
+ * {@link Raft} when it is durable. Entries and cuts become durable in the order in which they were made, and so do votes. A vote may pass
+ * entries, but <b>no entry passes the vote of its term.</b> When an engine is made, all that the store holds is durable.
  */
 public interface LogStore {
     long NO_INDEX = -1;

@@ -8,7 +8,7 @@ import meridian.sequencer.rejoin.Membership;
  * A leader's changes of members. A newcomer first catches up. Then an entry names both sets, and once that is committed, another
  * names only the new one.
  *
- * <p>A leader that is elected in the middle goes straight to the new set, as Ratis does. That is safe only if any two majorities
+ * <p>A leader that is elected in the middle goes straight to the new set, as release 0.5.0 does. That is safe only if any two majorities
  * overlap, so a change adds or removes one member.
  */
 final class MemberChange {

@@ -41,8 +41,8 @@ public final class Raft {
         state = new RaftState(self, log, outbox, guard, new Timing(electionTimeoutNanos), random);
         contact = new LeaderContact(state);
         follower = new Follower(state, contact);
-        voter = new Voter(state, contact);
         election = new Election(state, () -> leader = new Leader(state));
+        voter = new Voter(state, contact, election);
         clockNanos = nowNanos;
     }
 
@@ -61,6 +61,7 @@ public final class Raft {
             election.onTimer();
             return 1;
         }
+        election.remindVoters();
         return 0;
     }
 

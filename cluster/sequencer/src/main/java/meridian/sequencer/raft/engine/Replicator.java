@@ -124,7 +124,7 @@ final class Replicator {
         append.previousIndex = nextIndex - 1;
         append.previousTerm = log.termAt(nextIndex - 1);
         append.previousStamp = previousStamp;
-        // Ratis commits whatever it is told, so it must hear of nothing beyond this request.
+        // Release 0.5.0 commits whatever it is told, so it must hear of nothing beyond this request.
         append.committedIndex = Math.min(state.committedIndex(), nextIndex - 1 + entries.count());
         append.entries = entries;
         state.outbox.append(follower, append);

@@ -6,13 +6,15 @@ import meridian.sequencer.rejoin.Position;
 final class Voter {
     private final RaftState state;
     private final LeaderContact contact;
+    private final Election election;
 
     /** A vote that is given once it has been saved, or null. */
     private Vote owed;
 
     private long owedLink;
 
-    Voter(RaftState state, LeaderContact contact) {
+    Voter(RaftState state, LeaderContact contact, Election election) {
+        this.election = election;
         this.state = state;
         this.contact = contact;
     }
@@ -22,7 +24,7 @@ final class Voter {
         if (!state.guard.mayVote(votingTerm, request.last())) {
             state.outbox.vote(link, new Vote(request.call(), false, state.guard.floorTerm(), Position.NONE));
         } else if (!request.binding()) {
-            state.outbox.vote(link, answer(request, !contact.hearsALeader() && isFit(candidate, request.last())));
+            onPreVote(candidate, link, request);
         } else if (isFit(candidate, request.last()) && isOpenTo(candidate, request.term())) {
             grant(candidate, link, request);
         } else {
@@ -30,6 +32,16 @@ final class Voter {
                 state.follow(request.term(), Raft.NOBODY);
             }
             state.outbox.vote(link, answer(request, false));
+        }
+    }
+
+    private void onPreVote(int candidate, long link, VoteWanted request) {
+        boolean willing = !contact.countsOnAnotherThan(link) && isFit(candidate, request.last());
+        state.outbox.vote(link, answer(request, willing));
+        if (willing
+                && request.term() >= state.term()
+                && (candidate < state.self || state.log.last().isBefore(request.last()))) {
+            election.giveWay();
         }
     }
 
@@ -51,7 +63,7 @@ final class Voter {
     private void grant(int candidate, long link, VoteWanted request) {
         state.save(request.term(), candidate);
         state.follow(request.term(), Raft.NOBODY);
-        contact.onVoteGiven(link);
+        contact.onSign(link);
         owed = answer(request, true);
         owedLink = link;
         review();

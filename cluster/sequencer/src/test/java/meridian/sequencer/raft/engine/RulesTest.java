@@ -1,47 +1,24 @@
 package meridian.sequencer.raft.engine;
 
-import static meridian.sequencer.raft.engine.Checks.require;
 import static meridian.sequencer.raft.engine.Scene.among;
 import static meridian.sequencer.raft.engine.Scene.input;
+import static meridian.sequencer.raft.engine.Scene.require;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import meridian.sequencer.raft.engine.Appended.Result;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
+import org.junit.jupiter.api.Test;
 
-/** One scene for each subtle rule, with its allowed case beside the forbidden one. Exits with 1 if any fails. */
-public final class Rules {
+/** One scene for each subtle rule, with its allowed case beside the forbidden one. */
+class RulesTest {
     private static final Position FIRST = new Position(1, 0);
 
-    private Rules() {}
-
-    public static void main(String[] arguments) {
-        List<Runnable> rules = List.of(
-                Rules::theFloorLimitsVotes,
-                Rules::theFloorLimitsLeaders,
-                Rules::aMemberBelowItsFloorDoesNotStand,
-                Rules::anEmptyLogsVoteCountsOnlyBeforeAnyCommit,
-                Rules::amongFiveEarlierVotersAreConfirmed,
-                Rules::votesWaitForTheDisk,
-                Rules::oneShortWaitsForTheTermsFirstCommit,
-                Rules::aFollowerCommitsWhatItsDiskCompletes,
-                Rules::aWriteFromBeforeACutProvesNothing,
-                Rules::aProbesStampExposesAForeignLog,
-                Rules::aHeartbeatNamesAnIndexOnlyWhenTheDiskIsIdle,
-                Rules::anAnswerToAnEarlierTermIsIgnored,
-                Rules::aJointEntryNeedsBothMajorities,
-                Rules::aLeaverGetsItsRemovalLast,
-                Rules::aLeaverVotesButDoesNotStand,
-                Rules::anUnknownCandidateNeedsTheLongerLog,
-                Rules::aPreVoteChangesNothing,
-                Rules::aHandoverHoldsInputForAWhile,
-                Rules::aSuccessorNeedsTheWholeLog,
-                Rules::aLeaderStepsDownForSilenceButNotForItsOwnPause);
-        rules.forEach(Runnable::run);
-        System.out.println(rules.size() + " scenes passed");
-    }
-
-    private static void theFloorLimitsVotes() {
+    @Test
+    void theFloorLimitsVotes() {
         Scene scene = among(3);
         scene.floorTerm = 5;
         scene.floor = new Position(4, 9);
@@ -51,7 +28,8 @@ public final class Rules {
         require(scene.isGranted(2, true, 6, scene.floor), "it refuses a candidate at the floor");
     }
 
-    private static void theFloorLimitsLeaders() {
+    @Test
+    void theFloorLimitsLeaders() {
         Scene scene = among(3);
         scene.floorTerm = 5;
         scene.hear(4, FIRST, 0);
@@ -64,14 +42,16 @@ public final class Rules {
         require(scene.raft.term() == 5, "it does not leap to the floor's term");
     }
 
-    private static void aMemberBelowItsFloorDoesNotStand() {
+    @Test
+    void aMemberBelowItsFloorDoesNotStand() {
         Scene scene = among(3);
         scene.floor = new Position(1, 9);
         scene.pass(2000);
         require(scene.votesWanted.isEmpty(), "it stands although its log is below the floor");
     }
 
-    private static void anEmptyLogsVoteCountsOnlyBeforeAnyCommit() {
+    @Test
+    void anEmptyLogsVoteCountsOnlyBeforeAnyCommit() {
         for (long checkpointIndex : new long[] {LogStore.NO_INDEX, 0}) {
             Scene scene = new Scene(Membership.of(List.of(1, 2, 3)), checkpointIndex);
             scene.stand();
@@ -80,7 +60,8 @@ public final class Rules {
         }
     }
 
-    private static void amongFiveEarlierVotersAreConfirmed() {
+    @Test
+    void amongFiveEarlierVotersAreConfirmed() {
         Scene scene = among(5);
         scene.stand();
         scene.grant(2, FIRST);
@@ -95,7 +76,8 @@ public final class Rules {
         require(scene.raft.leads(), "another voter does not make up for it");
     }
 
-    private static void votesWaitForTheDisk() {
+    @Test
+    void votesWaitForTheDisk() {
         Scene voter = among(3);
         voter.raft.onVoteWanted(2, 2, new VoteWanted(1, true, 2, FIRST));
         require(voter.vote == null, "a vote leaves before it is saved");
@@ -109,7 +91,8 @@ public final class Rules {
         require(candidate.raft.leads(), "it does not lead once its vote is saved");
     }
 
-    private static void oneShortWaitsForTheTermsFirstCommit() {
+    @Test
+    void oneShortWaitsForTheTermsFirstCommit() {
         Scene scene = among(3, input(1, 10));
         scene.elect(2);
         scene.acknowledge(2);
@@ -124,7 +107,8 @@ public final class Rules {
                 "the follower is not told early");
     }
 
-    private static void aFollowerCommitsWhatItsDiskCompletes() {
+    @Test
+    void aFollowerCommitsWhatItsDiskCompletes() {
         Scene scene = among(3);
         scene.hear(1, FIRST, 0, input(1, 10));
         scene.raft.onOneShort(1, 1);
@@ -139,7 +123,8 @@ public final class Rules {
         require(scene.raft.committedIndex() == 1, "it commits on the word of an earlier leader");
     }
 
-    private static void aWriteFromBeforeACutProvesNothing() {
+    @Test
+    void aWriteFromBeforeACutProvesNothing() {
         Scene scene = among(3);
         scene.hear(1, FIRST, 0, input(1, 10));
         scene.hear(2, FIRST, 0, input(2, 11));
@@ -147,7 +132,8 @@ public final class Rules {
         require(scene.raft.syncedIndex() == 0, "the write of a replaced entry counts for its replacement");
     }
 
-    private static void aProbesStampExposesAForeignLog() {
+    @Test
+    void aProbesStampExposesAForeignLog() {
         Scene scene = among(3, input(1, 10));
         scene.hear(1, new Position(1, 1), 10);
         require(!scene.foreign && scene.appended.matchedIndex == 1, "it refuses its own history");
@@ -158,7 +144,8 @@ public final class Rules {
         require(leader.appends.get(2).previousStamp == 10, "a probe has no stamp");
     }
 
-    private static void aHeartbeatNamesAnIndexOnlyWhenTheDiskIsIdle() {
+    @Test
+    void aHeartbeatNamesAnIndexOnlyWhenTheDiskIsIdle() {
         Scene scene = among(3);
         scene.hear(1, FIRST, 0, input(1, 10));
         scene.hear(1, new Position(1, 1), 0);
@@ -172,7 +159,8 @@ public final class Rules {
                 "a heartbeat does not make up for a lost answer");
     }
 
-    private static void anAnswerToAnEarlierTermIsIgnored() {
+    @Test
+    void anAnswerToAnEarlierTermIsIgnored() {
         Scene scene = among(3);
         scene.elect(2);
         scene.acknowledge(2);
@@ -193,7 +181,8 @@ public final class Rules {
         return scene;
     }
 
-    private static void aJointEntryNeedsBothMajorities() {
+    @Test
+    void aJointEntryNeedsBothMajorities() {
         Scene scene = removing();
         long joint = scene.store.membersIndex();
         scene.acknowledge(2);
@@ -204,7 +193,8 @@ public final class Rules {
         require(scene.store.members().equals(Membership.of(List.of(1, 2, 3))), "the change does not end");
     }
 
-    private static void aLeaverGetsItsRemovalLast() {
+    @Test
+    void aLeaverGetsItsRemovalLast() {
         Scene scene = removing();
         long joint = scene.store.membersIndex();
         require(scene.sentUpTo(4) < joint, "the leaver has its removal before a majority of those who stay");
@@ -212,20 +202,23 @@ public final class Rules {
         require(scene.sentUpTo(4) == joint, "the leaver never gets its removal");
     }
 
-    private static void aLeaverVotesButDoesNotStand() {
+    @Test
+    void aLeaverVotesButDoesNotStand() {
         Scene scene = new Scene(new Membership(List.of(2, 3, 4), List.of(1, 2, 3, 4)), 0);
         scene.pass(2000);
         require(scene.votesWanted.isEmpty(), "a leaver stands");
         require(scene.isGranted(2, true, 2, FIRST), "a leaver does not vote");
     }
 
-    private static void anUnknownCandidateNeedsTheLongerLog() {
+    @Test
+    void anUnknownCandidateNeedsTheLongerLog() {
         Scene scene = among(3);
         require(!scene.isGranted(4, true, 9, FIRST) && scene.raft.term() == 1, "a removed member disturbs it");
         require(scene.isGranted(4, true, 9, new Position(1, 1)), "it refuses a newcomer with the longer log");
     }
 
-    private static void aPreVoteChangesNothing() {
+    @Test
+    void aPreVoteChangesNothing() {
         Scene scene = among(3);
         scene.hear(1, FIRST, 0);
         require(!scene.isGranted(3, false, 1, FIRST), "it would vote although it hears a leader");
@@ -238,7 +231,8 @@ public final class Rules {
         require(!scene.votesWanted.get(2).binding() && scene.raft.term() == 1, "a pre-vote raises the term");
     }
 
-    private static void aHandoverHoldsInputForAWhile() {
+    @Test
+    void aHandoverHoldsInputForAWhile() {
         Scene scene = among(3);
         scene.elect(2);
         scene.acknowledge(2);
@@ -251,7 +245,8 @@ public final class Rules {
         require(scene.propose() != Raft.REFUSED, "a failed handover holds input for ever");
     }
 
-    private static void aSuccessorNeedsTheWholeLog() {
+    @Test
+    void aSuccessorNeedsTheWholeLog() {
         Scene scene = among(3);
         scene.raft.onTakeOver(new Position(1, 1));
         require(scene.raft.term() == 1, "it takes over without the leader's last entry");
@@ -260,12 +255,125 @@ public final class Rules {
         require(scene.raft.term() == 2 && scene.raft.wasHandedTheLeadOf(2), "it does not stand exactly once");
     }
 
-    private static void aLeaderStepsDownForSilenceButNotForItsOwnPause() {
+    @Test
+    void aLeaderStepsDownForSilenceButNotForItsOwnPause() {
         Scene scene = among(3);
         scene.elect(2);
         scene.pause(60_000);
         require(scene.raft.leads(), "it takes its own pause for the followers' silence");
         scene.pass(500);
         require(!scene.raft.leads(), "it leads although nobody answers");
+    }
+
+    @Test
+    void aNewcomerStandsOnlyOnceItIsAdmittedAndALateCopyDoesNotUndoThat() {
+        Scene scene = new Scene(Membership.of(List.of(2, 3, 4)), 0);
+        scene.pass(2000);
+        require(scene.votesWanted.isEmpty(), "it stands before it is admitted");
+        Membership withIt = Membership.of(List.of(1, 2, 3, 4));
+        scene.hear(1, FIRST, 0, input(1, 10), new SimulatedDisk.Entry(1, LogStore.NO_STAMP, withIt));
+        scene.hear(1, FIRST, 0, input(1, 10));
+        require(scene.store.members().equals(withIt), "a late copy undoes its admission");
+        scene.pass(2000);
+        require(scene.votesWanted.containsKey(2), "it does not stand once it is admitted");
+    }
+
+    @Test
+    void votesForOneTermDoNotMakeItTheLeaderOfALaterOne() {
+        Scene scene = among(3);
+        scene.stand();
+        Vote late = new Vote(scene.votesWanted.get(3).call(), true, 2, FIRST);
+        scene.hear(3, FIRST, 0);
+        scene.sync();
+        scene.pass(600);
+        scene.grant(2, FIRST);
+        scene.sync();
+        scene.raft.onVote(3, late);
+        require(scene.raft.term() == 4 && !scene.raft.leads(), "a vote of an earlier term counts");
+    }
+
+    @Test
+    void votersThatAnswerAfterTheLongestTimerStillElectIt() {
+        Scene scene = among(3);
+        Map<Integer, Long> callsByMillis = new HashMap<>();
+        for (int millis = 0; millis < 10_000 && !scene.raft.leads(); millis++) {
+            scene.pass(1);
+            scene.sync();
+            if (scene.votesWanted.containsKey(2)) {
+                callsByMillis.put(millis + 700, scene.votesWanted.remove(2).call());
+            }
+            if (callsByMillis.containsKey(millis)) {
+                scene.raft.onVote(2, new Vote(callsByMillis.get(millis), true, 1, FIRST));
+            }
+        }
+        require(scene.raft.leads(), "slow voters never elect it");
+    }
+
+    @Test
+    void theTimeThatAVoteTakesToSaveIsNobodysSilence() {
+        Scene scene = among(3);
+        scene.raft.onVoteWanted(2, 2, new VoteWanted(1, true, 2, FIRST));
+        scene.pass(700);
+        scene.raft.onVoteWanted(3, 3, new VoteWanted(1, false, 2, FIRST));
+        require(!scene.vote.granted(), "it would vote against the candidate whose vote it is saving");
+        scene.sync();
+        scene.pass(700);
+        require(!scene.raft.stand(2) && scene.votesWanted.isEmpty(), "it stands against its own candidate");
+        scene.pass(700);
+        require(!scene.votesWanted.isEmpty(), "it waits for its candidate for ever");
+    }
+
+    @Test
+    void theSteadyPathAllocatesNothing() {
+        int entries = 2_000; // Too few for the compiler to take allocations away.
+        require(SteadyMember.allocatedFor(entries) < entries, "an entry allocates");
+    }
+
+    @Test
+    void ofTwoWhosePreVotesCrossTheLesserGivesWay() {
+        for (boolean otherIsBetter : new boolean[] {false, true}) {
+            Scene scene = among(3);
+            scene.pass(500);
+            require(scene.isGranted(2, false, 1, new Position(1, otherIsBetter ? 1 : 0)), "it refuses the other");
+            scene.grant(2, FIRST);
+            require(scene.raft.term() == (otherIsBetter ? 1 : 2), "the wrong one gives way");
+        }
+    }
+
+    @Test
+    void aCandidateKeepsItsVotersWaitingWhileItConfirmsThem() {
+        Scene candidate = among(5);
+        candidate.stand();
+        candidate.grant(2, FIRST);
+        candidate.grant(3, FIRST);
+        candidate.votesWanted.clear();
+        candidate.pass(100);
+        require(candidate.votesWanted.keySet().equals(Set.of(2, 3)), "its voters' timers run out");
+
+        Scene voter = among(5);
+        require(voter.isGranted(2, true, 2, FIRST) && !voter.isGranted(3, false, 2, FIRST), "a voter deserts it");
+        require(voter.isGranted(2, false, 2, FIRST), "it cannot try again");
+    }
+
+    @Test
+    void aCandidateAsksAgainWhenALinkOpens() {
+        Scene scene = among(3);
+        scene.stand();
+        scene.raft.onLinkClosed(2);
+        scene.votesWanted.clear();
+        scene.raft.onLinkOpened(2);
+        require(scene.votesWanted.containsKey(2), "it does not ask again");
+        scene.grant(2, FIRST);
+        require(scene.raft.leads(), "the new vote does not count");
+    }
+
+    @Test
+    void afterALostElectionItMayStandAgainAtOnceWithAPreVote() {
+        Scene scene = among(3);
+        scene.stand();
+        require(!scene.raft.stand(2), "it breaks off its own round");
+        scene.raft.onLinkClosed(2);
+        scene.raft.onLinkClosed(3);
+        require(scene.raft.stand(2) && !scene.votesWanted.get(2).binding(), "it waits for its timer");
     }
 }

@@ -8,16 +8,12 @@ import java.util.stream.IntStream;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
 
-/**
- * Counts the bytes that a leader and six followers allocate for a million entries, and exits with 1 unless there are none. Each
- * member here is a store and an outbox that allocate nothing themselves. Run it without escape analysis.
- */
-public final class SteadyPath implements LogStore, Entries, Outbox {
+/** A member here is a store and an outbox that allocate nothing themselves. */
+final class SteadyMember implements LogStore, Entries, Outbox {
     private static final int VOTERS = 7;
-    private static final int ENTRIES = 1_000_000;
     private static final Membership MEMBERS =
             Membership.of(IntStream.rangeClosed(1, VOTERS).boxed().toList());
-    private static final SteadyPath[] GROUP = new SteadyPath[VOTERS + 1];
+    private static final SteadyMember[] GROUP = new SteadyMember[VOTERS + 1];
     private static final ByteBuffer INPUT = ByteBuffer.allocate(0);
 
     private final int id;
@@ -28,31 +24,28 @@ public final class SteadyPath implements LogStore, Entries, Outbox {
     private int readCount;
     private long call;
 
-    private SteadyPath(int id) {
+    private SteadyMember(int id) {
         this.id = id;
         raft = new Raft(id, Scene.TIMEOUT_NANOS, this, this, Scene.among(VOTERS), new SplittableRandom(id), 0);
     }
 
-    public static void main(String[] arguments) {
-        IntStream.rangeClosed(1, VOTERS).forEach(id -> GROUP[id] = new SteadyPath(id));
-        SteadyPath leader = GROUP[1];
+    /** Returns the bytes that a leader and six followers allocate for that many entries, after as many others. */
+    static long allocatedFor(int entries) {
+        IntStream.rangeClosed(1, VOTERS).forEach(id -> GROUP[id] = new SteadyMember(id));
+        SteadyMember leader = GROUP[1];
         leader.raft.stand(1);
         leader.raft.onVoteSaved(2, 1);
         IntStream.rangeClosed(2, 4)
                 .forEach(id -> leader.raft.onVote(id, new Vote(leader.call, true, 2, new Position(1, 0))));
         IntStream.of(2, 3, 4, 2, 3, 4).forEach(id -> leader.raft.onReport(id, leader.call));
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        cycle(0, ENTRIES);
+        cycle(0, entries);
         long committed = GROUP[VOTERS].raft.committedIndex();
-        long startNanos = System.nanoTime();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
-        cycle(ENTRIES, 2 * ENTRIES);
+        cycle(entries, 2 * entries);
         long bytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
-        long nanos = (System.nanoTime() - startNanos) / ENTRIES;
-        Checks.require(GROUP[VOTERS].raft.committedIndex() - committed == ENTRIES, "not every entry was committed");
-        System.out.println(
-                "a million entries among seven allocate " + bytes + " bytes, and take " + nanos + " ns each");
-        Checks.require(bytes == 0, "the steady path allocates");
+        Scene.require(GROUP[VOTERS].raft.committedIndex() - committed == entries, "not every entry was committed");
+        return bytes;
     }
 
     private static void cycle(long from, long to) {
@@ -60,7 +53,7 @@ public final class SteadyPath implements LogStore, Entries, Outbox {
         for (long cycle = from; cycle < to; cycle++) {
             leader.propose(2, INPUT);
             for (int id = 1; id <= VOTERS; id++) {
-                SteadyPath member = GROUP[id];
+                SteadyMember member = GROUP[id];
                 member.raft.doWork(cycle * 100_000);
                 member.raft.onVoteSaved(2, Raft.NOBODY);
                 member.raft.onSynced(0, member.lastIndex);

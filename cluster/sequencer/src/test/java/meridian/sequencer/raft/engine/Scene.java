@@ -1,5 +1,7 @@
 package meridian.sequencer.raft.engine;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +35,7 @@ final class Scene implements Outbox, Guard {
     private long nowNanos;
 
     Scene(SimulatedDisk disk, Membership firstMembers) {
-        store = new SimulatedStore(disk, firstMembers, () -> false);
+        store = new SimulatedStore(disk, firstMembers);
         raft = new Raft(1, TIMEOUT_NANOS, store, this, this, new SplittableRandom(1), 0);
     }
 
@@ -52,6 +54,10 @@ final class Scene implements Outbox, Guard {
 
     static Scene among(int voters, Entry... more) {
         return new Scene(Membership.of(IntStream.rangeClosed(1, voters).boxed().toList()), 0, more);
+    }
+
+    static void require(boolean condition, String otherwise) {
+        assertThat(condition).withFailMessage(otherwise).isTrue();
     }
 
     static Entry input(long term, long stamp) {
@@ -77,7 +83,7 @@ final class Scene implements Outbox, Guard {
     }
 
     void stand() {
-        Checks.require(raft.stand(raft.term()), "it does not stand");
+        require(raft.stand(raft.term()), "it does not stand");
         sync();
     }
 
@@ -101,7 +107,7 @@ final class Scene implements Outbox, Guard {
         }
         report(voters);
         report(voters);
-        Checks.require(raft.leads(), "it is not elected");
+        require(raft.leads(), "it is not elected");
         sync();
         pass(1);
     }

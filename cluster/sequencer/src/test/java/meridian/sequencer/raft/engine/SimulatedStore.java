@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import meridian.sequencer.raft.engine.SimulatedDisk.Entry;
 import meridian.sequencer.rejoin.Membership;
@@ -36,16 +35,14 @@ final class SimulatedStore implements LogStore {
 
     final SimulatedDisk disk;
     private final Membership firstMembers;
-    private final BooleanSupplier readIsSlow;
     private final List<Entry> entries;
     private final Queue<Write> writes = new ArrayDeque<>();
     private long cut;
     private int membersIndex;
 
-    SimulatedStore(SimulatedDisk disk, Membership firstMembers, BooleanSupplier readIsSlow) {
+    SimulatedStore(SimulatedDisk disk, Membership firstMembers) {
         this.disk = disk;
         this.firstMembers = firstMembers;
-        this.readIsSlow = readIsSlow;
         entries = new ArrayList<>(disk.entries);
         findMembers();
     }
@@ -110,9 +107,6 @@ final class SimulatedStore implements LogStore {
 
     @Override
     public long stampUpTo(long index) {
-        if (readIsSlow.getAsBoolean()) {
-            return STAMP_BEING_READ;
-        }
         for (long at = index; at >= firstIndex(); at--) {
             if (entry(at).stamp() != NO_STAMP) {
                 return entry(at).stamp();
@@ -123,11 +117,9 @@ final class SimulatedStore implements LogStore {
 
     @Override
     public Entries read(long fromIndex, long endIndex, int enoughBytes) {
-        Checks.require(fromIndex >= firstIndex(), "a compacted entry is read");
+        Scene.require(fromIndex >= firstIndex(), "a compacted entry is read");
         long end = Math.min(endIndex, fromIndex + 1 + enoughBytes / ENTRY_BYTES);
-        return readIsSlow.getAsBoolean()
-                ? Entries.NONE
-                : new Batch(List.copyOf(entries.subList((int) fromIndex, (int) end)));
+        return new Batch(List.copyOf(entries.subList((int) fromIndex, (int) end)));
     }
 
     @Override
