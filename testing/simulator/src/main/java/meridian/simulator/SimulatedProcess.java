@@ -23,7 +23,8 @@ public final class SimulatedProcess implements Clock {
     private final List<SimulatedNetwork> networks = new ArrayList<>();
     private final List<Runnable> heldUp = new ArrayList<>();
 
-    private long slowDiskNanos;
+    private long leastDiskNanos;
+    private long mostDiskNanos;
     private long clockErrorNanos;
     private int pauses;
     private boolean alive = true;
@@ -53,7 +54,8 @@ public final class SimulatedProcess implements Clock {
 
     /** Tasks may overtake each other, as on a pool of threads. */
     public void inBackground(Runnable task) {
-        scheduler.after(scheduler.nanosBetweenMicros(20, 10_000) + scheduler.upTo(slowDiskNanos), () -> perform(task));
+        long diskNanos = leastDiskNanos + scheduler.nanosBetweenMicros(20, 10_000);
+        scheduler.after(diskNanos + scheduler.upTo(mostDiskNanos - leastDiskNanos), () -> perform(task));
     }
 
     /** Returns what undoes it. Pauses may overlap. */
@@ -88,7 +90,12 @@ public final class SimulatedProcess implements Clock {
 
     /** Background tasks take up to this much longer. */
     public void slowDisk(long nanos) {
-        slowDiskNanos = nanos;
+        slowDisk(0, nanos);
+    }
+
+    public void slowDisk(long leastNanos, long mostNanos) {
+        leastDiskNanos = leastNanos;
+        mostDiskNanos = mostNanos;
     }
 
     public void skewClock(long errorNanos) {

@@ -1,5 +1,6 @@
 package meridian.sequencer.raft;
 
+import meridian.platform.Miniature;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -8,8 +9,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * that the disk does not have yet.
  */
 final class RecentEntries {
-    private static final int USUAL_BYTES = 8 << 20;
-    private static final int USUAL_ENTRIES = 8 << 10;
+    private static final int USUAL_BYTES = Miniature.size(8 << 20, 4 << 10);
+    private static final int USUAL_ENTRIES = Miniature.size(8 << 10, 64);
     private static final int NO_ROOM = -1;
 
     private final UnsafeBuffer ring = new UnsafeBuffer(new byte[4 << 10]);

@@ -58,7 +58,7 @@ public final class BootMemory {
         }
     }
 
-    private BootMemory(UnsafeBuffer words, Optional<Path> sealOnDisk, boolean intact) {
+    BootMemory(UnsafeBuffer words, Optional<Path> sealOnDisk, boolean intact) {
         this.words = words;
         this.sealOnDisk = sealOnDisk;
         recalled = Optional.of(new Promises(words.getLong(LIFE), words.getLong(TERM), words.getLong(SYNCED)))

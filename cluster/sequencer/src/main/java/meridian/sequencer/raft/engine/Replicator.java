@@ -5,6 +5,7 @@ import static meridian.sequencer.raft.engine.LogStore.NO_STAMP;
 import static meridian.sequencer.raft.engine.LogStore.NO_TERM;
 import static meridian.sequencer.raft.engine.LogStore.STAMP_BEING_READ;
 
+import meridian.platform.Miniature;
 import meridian.sequencer.raft.engine.Appended.Result;
 
 /**
@@ -16,11 +17,11 @@ import meridian.sequencer.raft.engine.Appended.Result;
  */
 final class Replicator {
     /** Small entries cost far more memory than their bytes. Above 4 KiB each, as at peak, the bytes run out first. */
-    static final int WINDOW_ENTRIES = 1024;
+    static final int WINDOW_ENTRIES = Miniature.size(1024, 128);
 
-    private static final long WINDOW_BYTES = 4 << 20;
+    private static final long WINDOW_BYTES = Miniature.size(4 << 20, 16 << 10);
     private static final int REQUEST_ENTRIES = WINDOW_ENTRIES / 4;
-    private static final int REQUEST_BYTES = 512 << 10;
+    private static final int REQUEST_BYTES = Miniature.size(512 << 10, 4 << 10);
 
     final int follower;
     private final RaftState state;
