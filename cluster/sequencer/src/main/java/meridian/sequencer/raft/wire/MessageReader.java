@@ -51,7 +51,10 @@ public final class MessageReader {
         for (begin(body, offset, length); next(); ) {
             switch (fields.field()) {
                 case Fields.TERM -> term = fields.number();
-                case Fields.PREVIOUS -> readPosition();
+                case Fields.PREVIOUS -> {
+                    require(entries.count() == 0, "an append names its previous entry too late");
+                    readPosition();
+                }
                 case Fields.ENTRY -> readEntry(body);
                 case Fields.COMMITTED_INDEX -> append.committedIndex = fields.number();
                 default -> {}
