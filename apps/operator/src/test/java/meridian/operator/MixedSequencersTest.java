@@ -43,7 +43,10 @@ class MixedSequencersTest {
             cluster = created;
             cluster.form(Set.of());
             for (boolean newer : List.of(true, false)) {
-                killAndSwap(List.of(giveTheLeadTo(newer)));
+                String killed = giveTheLeadTo(newer);
+                killAndSwap(List.of(killed));
+                cluster.awaitReady(PATIENCE);
+                killAndSwap(List.of(killed));
 
                 String leader = giveTheLeadTo(newer);
                 List<String> staying = ALL.stream()
