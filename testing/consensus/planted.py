@@ -8,6 +8,7 @@ import tempfile
 import tomllib
 from pathlib import Path
 
+PACKAGE = "meridian.sequencer.simulation"
 HERE = Path(__file__).parent
 SOURCES = HERE / "../../cluster/sequencer/src/main/java/meridian/sequencer"
 
@@ -24,26 +25,27 @@ def plant(bug: dict[str, str], directory: str) -> None:
     subprocess.run(["javac", "-proc:none", "-d", directory, str(source)], check=True)
 
 
-def catches(bug: dict[str, str], command: list[str]) -> str | None:
-    """The first check that fails, and how many seeds that took."""
+def catches(bug: dict[str, str], seeds: str, java: list[str]) -> str | None:
+    """The first check that fails, and its seed."""
+    test = [f"{PACKAGE}.OneScene", bug["scene"]] if "scene" in bug else [f"{PACKAGE}.Seeds", "0", seeds, "1"]
     with tempfile.TemporaryDirectory() as directory:
         plant(bug, directory)
         environment = os.environ | {"CLASSPATH": f"{directory}:{os.environ['CLASSPATH']}"}
-        output = subprocess.run(command, env=environment, capture_output=True, text=True, check=False).stdout
-    failure = re.search(r"FAILED \d+: (.*) \[(\d+)", output)
+        output = subprocess.run(java + test, env=environment, capture_output=True, text=True, check=False).stdout
+    failure = re.search(r"FAILED \d+: (.*) \[(\w+)", output)
     return f"{failure[1]} | {failure[2]}" if failure else None
 
 
-def main(wanted: str, command: list[str]) -> None:
+def main(wanted: str, seeds: str, java: list[str]) -> None:
     bugs = [bug for bug in tomllib.loads((HERE / "planted.toml").read_text())["bug"] if re.search(wanted, bug["name"])]
     missed = 0
     print("| Planted bug | The check that fails | Seed |\n|---|---|---|")
     for bug in bugs:
-        check = catches(bug, command)
+        check = catches(bug, seeds, java)
         missed += check is None
         print(f"| {bug['name']} | {check or 'NOT CAUGHT |'} |", flush=True)
     sys.exit(f"{missed} of {len(bugs)} were not caught" if missed else 0)
 
 
 if __name__ == "__main__":
-    main(sys.argv[1], sys.argv[2:])
+    main(sys.argv[1], sys.argv[2], sys.argv[3:])

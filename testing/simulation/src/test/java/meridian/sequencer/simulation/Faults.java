@@ -156,7 +156,10 @@ final class Faults {
         List<Disk> copies = backups.getOrDefault(machine.id, List.of());
         if (!copies.isEmpty() && chance.oneIn(2)) {
             group.note(machine.id, "disk goes back", "");
-            machine.swapDisk(chance.oneOf(copies).copy());
+            Disk old = chance.oneOf(copies);
+            Disk restored = (chance.oneIn(4) ? machine.disk : old).copy(); // A backup may take each file from another moment.
+            restored.vote = old.vote;
+            machine.swapDisk(restored);
         } else if (chance.oneIn(3)) {
             group.note(machine.id, "disk damaged", "");
             Disk damaged = machine.disk.copy();

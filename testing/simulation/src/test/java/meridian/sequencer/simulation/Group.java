@@ -110,6 +110,14 @@ final class Group {
         return clusterFile;
     }
 
+    int fewestVoters() {
+        return founders == 7 ? 6 : 3;
+    }
+
+    boolean isArbiter(Machine machine) {
+        return cluster.isArbiter(machine.config);
+    }
+
     Machine machine(int id) {
         return machines.stream().filter(machine -> machine.id == id).findAny().orElseThrow();
     }

@@ -30,8 +30,7 @@ final class LoneFaults {
 
     void playOne() {
         chance.<Runnable>oneOf(List.of(
-                        this::leaderFails,
-                        this::leaderFails,
+                        this::leaderFails, this::leaderFails, this::leaderHearsNobody,
                         this::leaderDiesInAChange,
                         this::leaderDiesInAChange,
                         this::followerFails,
@@ -53,6 +52,14 @@ final class LoneFaults {
             fail(leader.machine);
         }
         run.runFor(chance.upTo(1_500 * MILLISECOND));
+        run.awaitAnswer();
+    }
+
+    /** Its followers still hear it, so it is for the leader to notice, after two and a half timeouts. */
+    private void leaderHearsNobody() {
+        run.begin("the leader hears nobody");
+        followers.forEach(follower -> faults.cutWay(follower, leader.machine));
+        run.require(run.runUntil(600 * MILLISECOND, () -> !leader.leads()), "a leader that hears nobody stays");
         run.awaitAnswer();
     }
 
@@ -80,42 +87,50 @@ final class LoneFaults {
     /** The scene of P11. The leader's last entries reach only some, and it does not come back. */
     private void leaderDiesInAChange() {
         run.begin("the leader dies in a change of members");
-        List<Integer> target = new ArrayList<>(Group.ids(group.voters()));
-        List<Machine> spares = group.machines.stream()
-                .filter(machine -> !target.contains(machine.id))
-                .toList();
-        if (spares.isEmpty() || (group.founders < 7 && target.size() > 3 && chance.oneIn(2))) {
-            target.remove((Integer) chance.oneOf(followers.subList(0, Math.min(5, followers.size()))).id);
-        } else {
-            Machine newcomer = chance.oneOf(spares);
-            target.add(newcomer.id);
-            if (chance.oneIn(2)) {
-                newcomer.kill();
-                faults.forget(newcomer);
-                newcomer.start();
+        if (chance.oneIn(2)) {
+            changeOneMember(); // Among an even number, the one that comes or goes is needed for a majority.
+            run.awaitWhole();
+        }
+        Machine changed = changeOneMember();
+        long spanNanos = chance.nanosBetweenMicros(1_000, 100_000);
+        for (int entries = chance.oneIn(4) ? 2 : 1; entries > 0; entries--) {
+            int before = group.safety.membersLogged();
+            run.require(run.stepUntil(() -> group.safety.membersLogged() > before), "a change of members does not go on");
+        }
+        boolean othersGetNothing = chance.oneIn(3);
+        for (Machine other : group.machines) {
+            boolean getsNothing = othersGetNothing || chance.oneIn(2);
+            if (other != changed || chance.oneIn(4)) {
+                chance.after(getsNothing ? 0 : chance.upTo(spanNanos), () -> faults.cutWay(leader.machine, other));
             }
         }
-        long spanNanos = chance.nanosBetweenMicros(1_000, 100_000);
-        boolean[] logged = {false};
-        Runnable die = () -> {
-            for (Machine other : group.machines) {
-                chance.after(chance.oneIn(3) ? 0 : chance.upTo(spanNanos), () -> faults.cutWay(leader.machine, other));
-            }
-            logged[0] = true;
-        };
-        boolean atTheSecondEntry = chance.oneIn(4);
-        group.at(Moment.LOGS_A_CHANGE, joint -> {
-            if (atTheSecondEntry) {
-                group.at(Moment.LOGS_A_CHANGE, last -> die.run());
-            } else {
-                die.run();
-            }
-        });
-        run.operator.changeMembersTo(target);
-        run.require(run.runUntil(PROMISED_NANOS, () -> logged[0]), "a change of members does not begin");
-        run.runFor(spanNanos);
+        for (int entries = 0; entries < 4; entries++) {
+            leader.offer(1);
+            run.runFor(spanNanos / 4);
+        }
         faults.cutPower(leader.machine);
         run.awaitAnswer();
+    }
+
+    /** Returns the one that is to come or go. A newcomer may have started only just now. */
+    private Machine changeOneMember() {
+        List<Machine> target = new ArrayList<>(group.voters());
+        List<Machine> spares = group.machines.stream().filter(machine -> !target.contains(machine)).toList();
+        Machine changed;
+        if (spares.isEmpty() || (target.size() > group.fewestVoters() && !chance.oneIn(4))) {
+            changed = chance.oneOf(target.stream().filter(voter -> voter != leader.machine && !group.isArbiter(voter)).toList());
+            target.remove(changed);
+        } else {
+            changed = chance.oneOf(spares);
+            target.add(changed);
+            if (chance.oneIn(2)) {
+                changed.kill();
+                faults.forget(changed);
+                changed.start();
+            }
+        }
+        run.operator.changeMembersTo(Group.ids(target));
+        return changed;
     }
 
     private void followerFails() {
@@ -136,7 +151,7 @@ final class LoneFaults {
     private void handOver() {
         run.begin("a handover");
         Machine successor = chance.oneOf(followers.stream()
-                .filter(follower -> !group.cluster.isArbiter(follower.config))
+                .filter(follower -> !group.isArbiter(follower))
                 .toList());
         long term = leader.term();
         faults.burst(leader);

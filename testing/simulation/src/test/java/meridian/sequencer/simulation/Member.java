@@ -96,11 +96,13 @@ final class Member implements Duty, RaftMember.Base {
         oversight.doWork(nowNanos);
         observe();
         sealOnceCaughtUp();
-        if (guard.isSurveyed() && !surveyed) {
+        boolean takesPart = raft.server() != null && guard.isSurveyed();
+if (takesPart && !surveyed) {
+ group.safety.onSurveyed(this);
             group.note(id, "surveyed", "floor term " + guard.floorTerm());
             group.announce(Moment.SURVEYED, machine);
         }
-        surveyed = guard.isSurveyed();
+        surveyed = takesPart;
         return work;
     }
 
@@ -234,7 +236,11 @@ final class Member implements Duty, RaftMember.Base {
         peers.find(peerId).map(Peer::link).ifPresent(Link::close);
     }
 
-    boolean leads() {
+    Lives lives() {
+return peers.roll().lives();
+}
+
+boolean leads() {
         return raft.leads();
     }
 

@@ -20,7 +20,7 @@ final class Operator {
         this.group = group;
     }
 
-    /** One or two members come or go. Three always stay, and six of seven. */
+    /** One or two members come or go.  */
     void changeMembers() {
         if (!isDone()) {
             return;
@@ -30,8 +30,8 @@ final class Operator {
             Integer id = group.chance.oneOf(group.machines).id;
             if (!voters.contains(id)) {
                 voters.add(id);
-            } else if (voters.size() > (group.founders == 7 ? 6 : 3)
-                    && !group.cluster.isArbiter(group.machine(id).config)) {
+            } else if (voters.size() > group.fewestVoters()
+                    && !group.isArbiter(group.machine(id))) {
                 voters.remove(id);
             }
         }

@@ -5,6 +5,8 @@ import static meridian.sequencer.simulation.Faults.MILLISECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import meridian.sequencer.raft.engine.LogStore.SavedVote;
+import meridian.sequencer.raft.engine.Raft;
 import meridian.sequencer.simulation.Group.Moment;
 import meridian.simulator.Scheduler;
 
@@ -51,7 +53,7 @@ final class Plots {
 
     void playOne() {
         run.excuseAnswers();
-        List<Runnable> plots = new ArrayList<>(List.of(this::deposedLeaderWakes, this::onlyHolderForgets));
+        List<Runnable> plots = new ArrayList<>(List.of(this::deposedLeaderWakes, this::onlyHolderForgets, this::voteGoesBack));
         if (followers.size() >= 4) {
             plots.addAll(List.of(this::voterForgets, this::voterForgets, this::leadComesBack, this::oneShortOfNothing));
         }
@@ -112,6 +114,21 @@ final class Plots {
         run.runFor(400 * MILLISECOND);
     }
 
+    /** A voter's process ends, and its disk goes back to the moment before the vote. The log is as it was, and so is the seal. */
+    private void voteGoesBack() {
+        run.begin("a vote goes back");
+        faults.pause(leader.machine);
+        group.at(Moment.VOTES, voter -> {
+            voter.kill();
+            Disk old = voter.disk.copy();
+            old.vote = new SavedVote(leader.term(), Raft.NOBODY);
+            if (faults.mayForget(voter)) {
+                voter.swapDisk(old);
+            }
+        });
+        await(this::hasAnotherLeader);
+    }
+
     /** Entries are on a bare majority. One of that forgets them, the rest of it falls silent, and those who lagged want its vote. */
     private void onlyHolderForgets() {
         run.begin("a holder forgets");
@@ -162,9 +179,13 @@ final class Plots {
             faults.cut(voter, others);
             others.forEach(other -> other.member.hangUpOn(voter.id));
             Member old = faults.replace(voter);
-            faults.cut(voter, candidate);
-            if (chance.oneIn(2)) {
-                old.process.pause();
+            switch (chance.between(1, 4)) {
+                case 1 -> old.process.kill(); // The candidate dials the new one.
+                case 2 -> {
+                    old.process.pause();
+                    faults.cut(voter, candidate);
+                }
+                default -> faults.cut(voter, candidate);
             }
         }
     }

@@ -18,7 +18,9 @@ final class Run {
     private static final int EPISODES = 4;
     private static final long LOOK_NANOS = 2 * MILLISECOND;
 
-    /** For the last voter to catch up, and for a change of members to end. */
+    private static final long STEP_NANOS = 15_000;
+
+/** For the last voter to catch up, and for a change of members to end. */
     private static final long MENDING_NANOS = 5_000 * MILLISECOND;
 
     final Group group;
@@ -140,7 +142,7 @@ final class Run {
         }
     }
 
-    private void awaitWhole() {
+    void awaitWhole() {
         long index = group.safety.committedIndex();
         require(runUntil(MENDING_NANOS, () -> isWhole(index)), "the group does not become whole");
     }
@@ -170,6 +172,15 @@ final class Run {
             runFor(LOOK_NANOS);
         }
         return true;
+    }
+
+    /** The same in steps that are shorter than any message takes, for as long as is promised. */
+    boolean stepUntil(BooleanSupplier condition) {
+        long endNanos = chance.nanoTime() + PROMISED_NANOS;
+        while (!condition.getAsBoolean() && chance.nanoTime() < endNanos) {
+            runFor(STEP_NANOS);
+        }
+        return condition.getAsBoolean();
     }
 
     void runFor(long nanos) {

@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import meridian.sequencer.peer.Lives;
 import meridian.sequencer.raft.engine.Appended;
 import meridian.sequencer.raft.engine.LogStore.SavedVote;
 import meridian.sequencer.raft.engine.Raft;
@@ -31,12 +33,17 @@ final class Safety {
      */
     private record Reign(Member leader, NavigableMap<Long, Logged> members, Set<Integer> supporters) {}
 
-    private final Group group;
+    private record Voter(long life, boolean hasALog) {}
+
+private final Group group;
     private final List<Commit> commits = new ArrayList<>();
     private final NavigableMap<Long, Reign> reigns = new TreeMap<>();
 
-    /** Who has given each vote, and whether with a log. */
-    private final Map<SavedVote, Map<Integer, Boolean>> ballots = new HashMap<>();
+    /** Who has given each vote. */
+    private final Map<SavedVote, Map<Integer, Voter>> ballots = new HashMap<>();
+
+    /** The newest lives that each node has ever had on a disk. */
+    private final Map<Integer, Lives> knownLives = new HashMap<>();
 
     private long membersIndex = -1;
     private long newestAnsweredStamp;
@@ -74,13 +81,33 @@ final class Safety {
                 .orElse(0L);
     }
 
+    void onSurveyed(Member member) {
+        require(Math.max(member.term(), member.guard.floorTerm()) >= member.promisedTerm, "a member takes part again and has forgotten a term");
+        long life = member.lives().of(member.id);
+        List<Integer> aware = knownLives.keySet().stream().filter(id -> knownLives.get(id).of(member.id) >= life).toList();
+        require(
+                reigns.isEmpty() || reigns.values().stream()
+                        .flatMap(reign -> reign.members().values().stream())
+                        .anyMatch(entry -> entry.members().meetsEveryMajority(aware)),
+                "a member takes part while a majority would still hear its earlier life");
+    }
+
+    void onSavingLives(Member member, Lives lives) {
+        lives.byId().forEach((id, life) -> {
+            Lives known = knownLives.getOrDefault(member.id, Lives.UNKNOWN);
+            if (id != member.id && life > known.of(id)) {
+                knownLives.put(member.id, known.with(id, life));
+            }
+        });
+    }
+
     /** Of a round of votes or of pre-votes. */
     void onAsking(Member candidate, VoteWanted request) {
         require(candidate.guard.isTrusted(), "a member stands before it has caught up");
         require(
                 candidate.raft.membership().voters().contains(candidate.id),
                 "a member that is joining or leaving stands");
-        if (request.binding() && ballot(request.term(), candidate.id).put(candidate.id, true) == null) {
+        if (request.binding() && ballot(request.term(), candidate.id).put(candidate.id, new Voter(candidate.lives().of(candidate.id), true)) == null) {
             requireFreeToVote(candidate, request.term());
             group.note(candidate.id, "stands", "in term " + request.term() + " at " + request.last());
             group.announce(Moment.STANDS, candidate.machine);
@@ -90,11 +117,11 @@ final class Safety {
     void onVoting(Member voter, long term, int candidate) {
         requireFreeToVote(voter, term);
         require(voter.disk.vote.equals(new SavedVote(term, candidate)), "a vote is given before it is on disk");
-        ballot(term, candidate).merge(voter.id, voter.raft.last().index() >= 0, Boolean::logicalOr);
+        ballot(term, candidate).put(voter.id, new Voter(voter.lives().of(voter.id), voter.raft.last().index() >= 0));
         group.announce(Moment.VOTES, voter.machine);
     }
 
-    private Map<Integer, Boolean> ballot(long term, int candidate) {
+    private Map<Integer, Voter> ballot(long term, int candidate) {
         return ballots.computeIfAbsent(new SavedVote(term, candidate), none -> new HashMap<>());
     }
 
@@ -140,7 +167,7 @@ final class Safety {
                 members.isChanging() ? "elected amid a change" : "elected",
                 "in term " + term + " from entry " + firstIndex);
         group.announce(Moment.ELECTED, leader.machine);
-        Map<Integer, Boolean> voters = ballot(term, leader.id);
+        Map<Integer, Voter> voters = ballot(term, leader.id);
         reign.supporters().addAll(voters.keySet());
         require(
                 leader.disk.vote.equals(new SavedVote(term, leader.id)),
@@ -148,10 +175,12 @@ final class Safety {
         require(members.isMajority(voters.keySet()), "a leader has no majority of votes");
         require(
                 leader.appliedIndex < 0
-                        || members.isMajority(
-                                voters.keySet().stream().filter(voters::get).toList()),
+                        || isMajority(members, id -> voters.containsKey(id) && voters.get(id).hasALog()),
                 "a leader that knew of a commit needed the vote of an empty log");
-        List<Integer> free = group.members()
+        require(
+                isMajority(members, id -> voters.containsKey(id) && voters.get(id).life() >= leader.lives().of(id)),
+                "a leader needed the vote of a life that it knew to have ended");
+List<Integer> free = group.members()
                 .filter(other -> other.raft.server() != null && other.guard.isSurveyed())
                 .filter(other -> Math.max(other.term(), other.guard.floorTerm()) < term)
                 .map(other -> other.id)
@@ -162,6 +191,10 @@ final class Safety {
             index--;
         }
         require(index < 0 || committed(index).equals(leader.entry(index)), "a new leader lacks a committed entry");
+    }
+
+    private static boolean isMajority(Membership members, Predicate<Integer> counts) {
+        return members.isMajority(members.everybody().stream().filter(counts).toList());
     }
 
     void onAnswering(Member follower, Appended answer) {
@@ -264,6 +297,11 @@ final class Safety {
     /** When the newest input was proposed that a leader has seen committed. */
     long newestAnsweredNanos() {
         return newestAnsweredStamp - (group.chance.epochNanos() - group.chance.nanoTime());
+    }
+
+    /** How many entries that name members the leaders have logged. */
+    int membersLogged() {
+        return reigns.values().stream().mapToInt(reign -> reign.members().size()).sum();
     }
 
     int leaders() {

@@ -99,7 +99,8 @@ final class SimulatedStorage implements RaftStorage {
 
     @Override
     public void saveLives(Lives lives) {
-        disk.lives = lives;
+        safety.onSavingLives(member, lives);
+disk.lives = lives;
     }
 
     /** {@link Faults} stalls the machine's disk instead. */
@@ -111,7 +112,10 @@ final class SimulatedStorage implements RaftStorage {
 
     private final class Log implements LogDisk {
         private final List<Logged> unforced = new ArrayList<>();
-        private boolean closed;
+        /** A restored vote, or a peer's checkpoint, may have left the log with a later term than the vote's. */
+private final long termAtOpening = disk.entries.isEmpty() ? 0 : disk.entries.get(disk.entries.size() - 1).term();
+
+private boolean closed;
 
         @Override
         public void saveVote(SavedVote vote) {
@@ -124,7 +128,7 @@ final class SimulatedStorage implements RaftStorage {
             Logged entry = Logged.of(bytes, offset, length);
             safety.require(index == disk.entries.size() + unforced.size(), "an entry is written out of its place");
             safety.require(
-                    entry.term() <= Math.max(disk.vote.term(), member.position().term()),
+                    entry.term() <= Math.max(disk.vote.term(), termAtOpening),
                     "a disk holds an entry of a later term than its own");
             unforced.add(entry);
         }

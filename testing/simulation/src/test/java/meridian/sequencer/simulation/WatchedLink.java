@@ -2,7 +2,9 @@ package meridian.sequencer.simulation;
 
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import meridian.protocol.links.GreetingDecoder;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.LinkMessages;
@@ -27,6 +29,8 @@ final class WatchedLink implements Link {
     private final MessageReader reader;
     private final Map<Long, Request> requests = new HashMap<>();
     private Object attachment;
+private int callerId;
+private long callerLife = Long.MAX_VALUE;
 
     /** Gives the member's handler the watched links. */
     record Handler(Member member, LinkHandler handler) implements LinkHandler {
@@ -44,8 +48,15 @@ final class WatchedLink implements Link {
 
         @Override
         public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
-            watched(link).onReceived(frame, offset, length);
-            handler.onFrame(watched(link), frame, offset, length);
+            WatchedLink watched = watched(link);
+            watched.onReceived(frame, offset, length);
+            List<Object> before = watched.isFromAReplacedLife() ? standing() : null;
+            handler.onFrame(watched, frame, offset, length);
+            member.group.safety.require(before == null || before.equals(standing()), "a member heeds a machine that it has reported as replaced");
+        }
+
+        private List<Object> standing() {
+            return List.of(member.term(), member.raft.last(), member.raft.leaderMessages());
         }
 
         @Override
@@ -61,8 +72,17 @@ final class WatchedLink implements Link {
         reader = member.group.reader;
     }
 
+    private boolean isFromAReplacedLife() {
+        return callerLife < member.raft.settledLives().of(callerId);
+    }
+
     private void onReceived(DirectBuffer frame, int offset, int length) {
-        if (messages.read(frame, offset, length) == RaftVoteWantedDecoder.TEMPLATE_ID) {
+        int template = messages.read(frame, offset, length);
+        if (template == GreetingDecoder.TEMPLATE_ID) {
+            GreetingDecoder greeting = messages.as(new GreetingDecoder());
+            callerId = greeting.sequencerId();
+            callerLife = greeting.life();
+        } else if (template == RaftVoteWantedDecoder.TEMPLATE_ID) {
             VoteWanted wanted =
                     reader.voteWanted(messages.as(new RaftVoteWantedDecoder()).call(), body(frame));
             requests.put(wanted.call(), new Request(reader.asker(), wanted));
