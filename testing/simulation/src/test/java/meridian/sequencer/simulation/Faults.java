@@ -157,7 +157,8 @@ final class Faults {
         if (!copies.isEmpty() && chance.oneIn(2)) {
             group.note(machine.id, "disk goes back", "");
             Disk old = chance.oneOf(copies);
-            Disk restored = (chance.oneIn(4) ? machine.disk : old).copy(); // A backup may take each file from another moment.
+            Disk restored =
+                    (chance.oneIn(4) ? machine.disk : old).copy(); // A backup may take each file from another moment.
             restored.vote = old.vote;
             machine.swapDisk(restored);
         } else if (chance.oneIn(3)) {

@@ -6,7 +6,6 @@ import static meridian.sequencer.simulation.Run.PROMISED_NANOS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import meridian.sequencer.simulation.Group.Moment;
 import meridian.simulator.Scheduler;
 
 /** One thing happens to a group that is whole, and lasts. Input must not wait for over two seconds, and some things must cost nothing. */
@@ -30,7 +29,9 @@ final class LoneFaults {
 
     void playOne() {
         chance.<Runnable>oneOf(List.of(
-                        this::leaderFails, this::leaderFails, this::leaderHearsNobody,
+                        this::leaderFails,
+                        this::leaderFails,
+                        this::leaderHearsNobody,
                         this::leaderDiesInAChange,
                         this::leaderDiesInAChange,
                         this::followerFails,
@@ -95,7 +96,8 @@ final class LoneFaults {
         long spanNanos = chance.nanosBetweenMicros(1_000, 100_000);
         for (int entries = chance.oneIn(4) ? 2 : 1; entries > 0; entries--) {
             int before = group.safety.membersLogged();
-            run.require(run.stepUntil(() -> group.safety.membersLogged() > before), "a change of members does not go on");
+            run.require(
+                    run.stepUntil(() -> group.safety.membersLogged() > before), "a change of members does not go on");
         }
         boolean othersGetNothing = chance.oneIn(3);
         for (Machine other : group.machines) {
@@ -115,10 +117,14 @@ final class LoneFaults {
     /** Returns the one that is to come or go. A newcomer may have started only just now. */
     private Machine changeOneMember() {
         List<Machine> target = new ArrayList<>(group.voters());
-        List<Machine> spares = group.machines.stream().filter(machine -> !target.contains(machine)).toList();
+        List<Machine> spares = group.machines.stream()
+                .filter(machine -> !target.contains(machine))
+                .toList();
         Machine changed;
         if (spares.isEmpty() || (target.size() > group.fewestVoters() && !chance.oneIn(4))) {
-            changed = chance.oneOf(target.stream().filter(voter -> voter != leader.machine && !group.isArbiter(voter)).toList());
+            changed = chance.oneOf(target.stream()
+                    .filter(voter -> voter != leader.machine && !group.isArbiter(voter))
+                    .toList());
             target.remove(changed);
         } else {
             changed = chance.oneOf(spares);

@@ -97,8 +97,8 @@ final class Member implements Duty, RaftMember.Base {
         observe();
         sealOnceCaughtUp();
         boolean takesPart = raft.server() != null && guard.isSurveyed();
-if (takesPart && !surveyed) {
- group.safety.onSurveyed(this);
+        if (takesPart && !surveyed) {
+            group.safety.onSurveyed(this);
             group.note(id, "surveyed", "floor term " + guard.floorTerm());
             group.announce(Moment.SURVEYED, machine);
         }
@@ -141,6 +141,14 @@ if (takesPart && !surveyed) {
         return index <= disk.checkpointIndex
                 ? group.safety.committed(index)
                 : Logged.of(raft.server().asIfCommitted(index));
+    }
+
+    boolean goesByItsLog() {
+        long index = raft.last().index();
+        while (index > disk.checkpointIndex && entry(index).members() == null) {
+            index--;
+        }
+        return index <= disk.checkpointIndex || entry(index).members().equals(raft.membership());
     }
 
     long membersIndexUpTo(long index) {
@@ -237,10 +245,10 @@ if (takesPart && !surveyed) {
     }
 
     Lives lives() {
-return peers.roll().lives();
-}
+        return peers.roll().lives();
+    }
 
-boolean leads() {
+    boolean leads() {
         return raft.leads();
     }
 

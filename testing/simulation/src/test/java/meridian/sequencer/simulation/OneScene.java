@@ -9,7 +9,8 @@ public final class OneScene {
     private OneScene() {}
 
     public static void main(String[] arguments) throws ReflectiveOperationException {
-        Constructor<?> test = Class.forName("meridian.sequencer.raft.engine.RulesTest").getDeclaredConstructor();
+        Constructor<?> test =
+                Class.forName("meridian.sequencer.raft.engine.RulesTest").getDeclaredConstructor();
         Method scene = test.getDeclaringClass().getDeclaredMethod(arguments[0]);
         test.setAccessible(true);
         scene.setAccessible(true);

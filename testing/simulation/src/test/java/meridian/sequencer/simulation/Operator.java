@@ -30,8 +30,7 @@ final class Operator {
             Integer id = group.chance.oneOf(group.machines).id;
             if (!voters.contains(id)) {
                 voters.add(id);
-            } else if (voters.size() > group.fewestVoters()
-                    && !group.isArbiter(group.machine(id))) {
+            } else if (voters.size() > group.fewestVoters() && !group.isArbiter(group.machine(id))) {
                 voters.remove(id);
             }
         }

@@ -53,7 +53,8 @@ final class Plots {
 
     void playOne() {
         run.excuseAnswers();
-        List<Runnable> plots = new ArrayList<>(List.of(this::deposedLeaderWakes, this::onlyHolderForgets, this::voteGoesBack));
+        List<Runnable> plots = new ArrayList<>(
+                List.of(this::deposedLeaderWakes, this::onlyHolderForgets, this::voteGoesBack, this::appendsComeTwice));
         if (followers.size() >= 4) {
             plots.addAll(List.of(this::voterForgets, this::voterForgets, this::leadComesBack, this::oneShortOfNothing));
         }
@@ -127,6 +128,19 @@ final class Plots {
             }
         });
         await(this::hasAnotherLeader);
+    }
+
+    /** The scene of D25. Appends on a link that the leader has given up arrive after those on its next, and before they are committed. */
+    private void appendsComeTwice() {
+        run.begin("appends come twice");
+        Machine follower = cast();
+        faults.stallDisk(leader.machine);
+        followers.forEach(faults::stallDisk);
+        Runnable speedsUp = faults.delay(leader.machine, follower, 100 * MILLISECOND + chance.upTo(100 * MILLISECOND));
+        run.runFor(50 * MILLISECOND);
+        speedsUp.run();
+        leader.hangUpOn(follower.id);
+        run.runFor(200 * MILLISECOND);
     }
 
     /** Entries are on a bare majority. One of that forgets them, the rest of it falls silent, and those who lagged want its vote. */

@@ -20,7 +20,7 @@ final class Run {
 
     private static final long STEP_NANOS = 15_000;
 
-/** For the last voter to catch up, and for a change of members to end. */
+    /** For the last voter to catch up, and for a change of members to end. */
     private static final long MENDING_NANOS = 5_000 * MILLISECOND;
 
     final Group group;

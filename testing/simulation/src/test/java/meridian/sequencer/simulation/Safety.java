@@ -35,7 +35,7 @@ final class Safety {
 
     private record Voter(long life, boolean hasALog) {}
 
-private final Group group;
+    private final Group group;
     private final List<Commit> commits = new ArrayList<>();
     private final NavigableMap<Long, Reign> reigns = new TreeMap<>();
 
@@ -82,13 +82,18 @@ private final Group group;
     }
 
     void onSurveyed(Member member) {
-        require(Math.max(member.term(), member.guard.floorTerm()) >= member.promisedTerm, "a member takes part again and has forgotten a term");
-        long life = member.lives().of(member.id);
-        List<Integer> aware = knownLives.keySet().stream().filter(id -> knownLives.get(id).of(member.id) >= life).toList();
         require(
-                reigns.isEmpty() || reigns.values().stream()
-                        .flatMap(reign -> reign.members().values().stream())
-                        .anyMatch(entry -> entry.members().meetsEveryMajority(aware)),
+                Math.max(member.term(), member.guard.floorTerm()) >= member.promisedTerm,
+                "a member takes part again and has forgotten a term");
+        long life = member.lives().of(member.id);
+        List<Integer> aware = knownLives.keySet().stream()
+                .filter(id -> knownLives.get(id).of(member.id) >= life)
+                .toList();
+        require(
+                reigns.isEmpty()
+                        || reigns.values().stream()
+                                .flatMap(reign -> reign.members().values().stream())
+                                .anyMatch(entry -> entry.members().meetsEveryMajority(aware)),
                 "a member takes part while a majority would still hear its earlier life");
     }
 
@@ -107,7 +112,10 @@ private final Group group;
         require(
                 candidate.raft.membership().voters().contains(candidate.id),
                 "a member that is joining or leaving stands");
-        if (request.binding() && ballot(request.term(), candidate.id).put(candidate.id, new Voter(candidate.lives().of(candidate.id), true)) == null) {
+        if (request.binding()
+                && ballot(request.term(), candidate.id)
+                                .put(candidate.id, new Voter(candidate.lives().of(candidate.id), true))
+                        == null) {
             requireFreeToVote(candidate, request.term());
             group.note(candidate.id, "stands", "in term " + request.term() + " at " + request.last());
             group.announce(Moment.STANDS, candidate.machine);
@@ -117,7 +125,10 @@ private final Group group;
     void onVoting(Member voter, long term, int candidate) {
         requireFreeToVote(voter, term);
         require(voter.disk.vote.equals(new SavedVote(term, candidate)), "a vote is given before it is on disk");
-        ballot(term, candidate).put(voter.id, new Voter(voter.lives().of(voter.id), voter.raft.last().index() >= 0));
+        ballot(term, candidate)
+                .put(
+                        voter.id,
+                        new Voter(voter.lives().of(voter.id), voter.raft.last().index() >= 0));
         group.announce(Moment.VOTES, voter.machine);
     }
 
@@ -175,12 +186,17 @@ private final Group group;
         require(members.isMajority(voters.keySet()), "a leader has no majority of votes");
         require(
                 leader.appliedIndex < 0
-                        || isMajority(members, id -> voters.containsKey(id) && voters.get(id).hasALog()),
+                        || isMajority(
+                                members,
+                                id -> voters.containsKey(id) && voters.get(id).hasALog()),
                 "a leader that knew of a commit needed the vote of an empty log");
         require(
-                isMajority(members, id -> voters.containsKey(id) && voters.get(id).life() >= leader.lives().of(id)),
+                isMajority(
+                        members,
+                        id -> voters.containsKey(id)
+                                && voters.get(id).life() >= leader.lives().of(id)),
                 "a leader needed the vote of a life that it knew to have ended");
-List<Integer> free = group.members()
+        List<Integer> free = group.members()
                 .filter(other -> other.raft.server() != null && other.guard.isSurveyed())
                 .filter(other -> Math.max(other.term(), other.guard.floorTerm()) < term)
                 .map(other -> other.id)
@@ -206,13 +222,18 @@ List<Integer> free = group.members()
         require(
                 index <= follower.disk.checkpointIndex || follower.disk.holds(index, follower.entry(index)),
                 "an entry is acknowledged before it is on disk");
-        if (index >= 0) {
+        require(reigns.containsKey(answer.term), "a member follows in a term that has no leader");
+        if (index >= 0 && reigns.containsKey(answer.term)) {
             reigns.get(answer.term).supporters().add(follower.id);
         }
     }
 
     void onCutting(Member member, long index) {
         group.note(member.id, "log cut", "from " + index);
+        require(
+                member.disk.entries.get((int) index).term() < member.term() || member.raft.server() == null,
+                "an entry of the present leader's is cut from a log");
+        require(member.goesByItsLog(), "the members are not those that the log names");
         require(
                 index > committedIndex()
                         || commits.get((int) index).term() > member.term()
@@ -301,7 +322,9 @@ List<Integer> free = group.members()
 
     /** How many entries that name members the leaders have logged. */
     int membersLogged() {
-        return reigns.values().stream().mapToInt(reign -> reign.members().size()).sum();
+        return reigns.values().stream()
+                .mapToInt(reign -> reign.members().size())
+                .sum();
     }
 
     int leaders() {

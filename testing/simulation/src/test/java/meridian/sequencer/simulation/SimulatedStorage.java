@@ -100,7 +100,7 @@ final class SimulatedStorage implements RaftStorage {
     @Override
     public void saveLives(Lives lives) {
         safety.onSavingLives(member, lives);
-disk.lives = lives;
+        disk.lives = lives;
     }
 
     /** {@link Faults} stalls the machine's disk instead. */
@@ -113,9 +113,11 @@ disk.lives = lives;
     private final class Log implements LogDisk {
         private final List<Logged> unforced = new ArrayList<>();
         /** A restored vote, or a peer's checkpoint, may have left the log with a later term than the vote's. */
-private final long termAtOpening = disk.entries.isEmpty() ? 0 : disk.entries.get(disk.entries.size() - 1).term();
+        private final long termAtOpening = disk.entries.isEmpty()
+                ? 0
+                : disk.entries.get(disk.entries.size() - 1).term();
 
-private boolean closed;
+        private boolean closed;
 
         @Override
         public void saveVote(SavedVote vote) {

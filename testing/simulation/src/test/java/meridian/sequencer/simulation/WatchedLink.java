@@ -4,11 +4,11 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import meridian.protocol.links.GreetingDecoder;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.LinkMessages;
 import meridian.protocol.links.BehindDecoder;
+import meridian.protocol.links.GreetingDecoder;
 import meridian.protocol.links.OneShortDecoder;
 import meridian.protocol.links.RaftAppendDecoder;
 import meridian.protocol.links.RaftAppendedDecoder;
@@ -29,8 +29,8 @@ final class WatchedLink implements Link {
     private final MessageReader reader;
     private final Map<Long, Request> requests = new HashMap<>();
     private Object attachment;
-private int callerId;
-private long callerLife = Long.MAX_VALUE;
+    private int callerId;
+    private long callerLife = Long.MAX_VALUE;
 
     /** Gives the member's handler the watched links. */
     record Handler(Member member, LinkHandler handler) implements LinkHandler {
@@ -52,7 +52,9 @@ private long callerLife = Long.MAX_VALUE;
             watched.onReceived(frame, offset, length);
             List<Object> before = watched.isFromAReplacedLife() ? standing() : null;
             handler.onFrame(watched, frame, offset, length);
-            member.group.safety.require(before == null || before.equals(standing()), "a member heeds a machine that it has reported as replaced");
+            member.group.safety.require(
+                    before == null || before.equals(standing()),
+                    "a member heeds a machine that it has reported as replaced");
         }
 
         private List<Object> standing() {
