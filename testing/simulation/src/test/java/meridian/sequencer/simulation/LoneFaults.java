@@ -2,6 +2,7 @@ package meridian.sequencer.simulation;
 
 import static meridian.sequencer.simulation.Faults.MILLISECOND;
 import static meridian.sequencer.simulation.Run.PROMISED_NANOS;
+import static meridian.sequencer.simulation.SimulatedStorage.SEGMENT_ENTRIES;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -182,7 +183,18 @@ final class LoneFaults {
         machine.kill();
         faults.cutPower(machine);
         Disk foreign = machine.disk.ofAnotherVenue();
-        if (!foreign.entries.equals(machine.disk.entries)) {
+        long endOfASegment =
+                Math.min(foreign.entries.size(), leader.appliedIndex) / SEGMENT_ENTRIES * SEGMENT_ENTRIES - 1;
+        if (chance.oneIn(3)
+                && endOfASegment
+                        > Math.max(
+                                group.safety.membersIndex(),
+                                Math.max(foreign.checkpointIndex, leader.disk.checkpointIndex))) {
+            // The leader no longer holds the last entry that the two seem to share.
+            foreign.cutFrom(endOfASegment + 1);
+            leader.compact(endOfASegment, 0);
+        }
+        if (!machine.disk.entries.containsAll(foreign.entries)) {
             machine.swapDisk(foreign);
             machine.start();
             run.runFor(400 * MILLISECOND);

@@ -192,9 +192,13 @@ final class Member implements Duty, RaftMember.Base {
 
     void compact(long spareEntries) {
         if (mayCheckpoint()) {
-            disk.checkpointIndex = appliedIndex;
-            raft.compact(position(), appliedIndex - spareEntries, appliedIndex - 2 * spareEntries);
+            compact(appliedIndex, spareEntries);
         }
+    }
+
+    void compact(long checkpointIndex, long spareEntries) {
+        disk.checkpointIndex = checkpointIndex;
+        raft.compact(position(), checkpointIndex - spareEntries, checkpointIndex - 2 * spareEntries);
     }
 
     /** The leader's log no longer reaches back to this one. A peer whose checkpoint is too old makes another, if it can. */
@@ -237,6 +241,10 @@ final class Member implements Duty, RaftMember.Base {
     boolean hasCaughtUp() {
         RaftServer server = raft.server();
         return server != null && guard.isTrusted() && server.flushedIndex() >= caughtUpIndex && !disk.markedLost;
+    }
+
+    boolean isLinkedToAll() {
+        return peers.all().stream().allMatch(peer -> peer.link() != null);
     }
 
     /** As when it has given the peer up for silent. */

@@ -53,8 +53,12 @@ final class Plots {
 
     void playOne() {
         run.excuseAnswers();
-        List<Runnable> plots = new ArrayList<>(
-                List.of(this::deposedLeaderWakes, this::onlyHolderForgets, this::voteGoesBack, this::appendsComeTwice));
+        List<Runnable> plots = new ArrayList<>(List.of(
+                this::deposedLeaderWakes,
+                this::onlyHolderForgets,
+                this::voteGoesBack,
+                this::appendsComeTwice,
+                this::longTailIsReplaced));
         if (followers.size() >= 4) {
             plots.addAll(List.of(this::voterForgets, this::voterForgets, this::leadComesBack, this::oneShortOfNothing));
         }
@@ -141,6 +145,25 @@ final class Plots {
         speedsUp.run();
         leader.hangUpOn(follower.id);
         run.runFor(200 * MILLISECOND);
+    }
+
+    /** A deposed leader returns with many entries that nobody else has, and is needed for a majority at once. */
+    private void longTailIsReplaced() {
+        run.begin("a long tail is replaced");
+        Runnable returns = faults.cut(leader.machine, group.machines);
+        leader.offer(chance.between(100, 500));
+        await(this::hasAnotherLeader);
+        Member successor = group.leader().orElse(leader);
+        successor.offer(500);
+        run.runFor(50 * MILLISECOND);
+        followers.remove(successor.machine);
+        for (int left = (group.voters().size() - 1) / 2; left > 0; left--) {
+            cast().kill();
+        }
+        successor.hangUpOn(leader.id); // On a new link, it probes from the end of its log.
+        returns.run();
+        run.oweAnswers(Run.PROMISED_NANOS);
+        run.awaitAnswer();
     }
 
     /** Entries are on a bare majority. One of that forgets them, the rest of it falls silent, and those who lagged want its vote. */

@@ -152,6 +152,9 @@ final class Run {
         return leader != null
                 && leader.takesInput()
                 && operator.isDone()
+                && group.members()
+                        .allMatch(member -> member.isLinkedToAll()
+                                && member.raft.settledLives().equals(leader.lives()))
                 && leader.raft.server().membersAreSettled()
                 && group.voters().stream()
                         .map(machine -> machine.member)

@@ -18,7 +18,7 @@ import meridian.simulator.Scheduler;
 final class SimulatedStorage implements RaftStorage {
     static final String TORN = "the process has ended in this write";
 
-    private static final int SEGMENT_ENTRIES = 4;
+    static final int SEGMENT_ENTRIES = 4;
     private static final long STALL_STEP_NANOS = 10_000_000;
 
     private final Member member;
