@@ -29,6 +29,10 @@ final class LoneFaults {
     }
 
     void playOne() {
+        if (followers.size() == 6 && chance.oneIn(4)) {
+            placeIsLost();
+            return;
+        }
         chance.<Runnable>oneOf(List.of(
                         this::leaderFails,
                         this::leaderFails,
@@ -40,6 +44,26 @@ final class LoneFaults {
                         this::anotherVenuesDisk,
                         this::slowHosts))
                 .run();
+    }
+
+    /** Promise 171. One of the three places loses its power or its links, or the link between two of them is cut. */
+    private void placeIsLost() {
+        run.begin("a place is lost");
+        run.oweAnswers(60_000 * MILLISECOND);
+        List<Machine> place = placeOf(chance.oneOf(group.machines));
+        List<Machine> beyond =
+                new ArrayList<>(chance.oneIn(3) ? placeOf(chance.oneOf(group.machines)) : group.machines);
+        beyond.removeAll(place);
+        boolean losesPower = chance.oneIn(3);
+        place.forEach(losesPower ? faults::cutPower : machine -> faults.cut(machine, beyond));
+        run.runFor(chance.upTo(3_000 * MILLISECOND));
+        run.awaitAnswer();
+    }
+
+    private List<Machine> placeOf(Machine one) {
+        return group.machines.stream()
+                .filter(machine -> machine.config.sharesASiteWith(one.config))
+                .toList();
     }
 
     /** Promises 31 and 32. */
