@@ -5,8 +5,9 @@ import re
 import subprocess
 import sys
 import tempfile
-import tomllib
 from pathlib import Path
+
+import tomllib
 
 PACKAGE = "meridian.sequencer.simulation"
 HERE = Path(__file__).parent

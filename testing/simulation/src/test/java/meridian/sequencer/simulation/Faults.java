@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import meridian.simulator.Scheduler;
 
 /** What can be done to machines and links. Each fault lasts until what it returns is run, or until {@link #endAll}. */
@@ -181,9 +180,11 @@ final class Faults {
         return old;
     }
 
-    CompletableFuture<Void> handOver(Member leader, Machine successor) {
+    void handOver(Member leader, Machine successor) {
         group.note(leader.id, "hands over", "to " + successor.id);
-        return leader.leads() ? leader.raft.server().handOver(successor.id) : new CompletableFuture<>();
+        if (leader.leads()) {
+            var unused = leader.raft.server().handOver(successor.id);
+        }
     }
 
     /** More entries than a follower may have unanswered. */

@@ -19,7 +19,7 @@ record Logged(long term, long stamp, Membership members) {
     private static final long GARBLED = -1;
 
     static ByteBuffer input(long stamp) {
-        int mixed = (int) (stamp * 0x9E37_79B9_7F4A_7C15L >>> 40);
+        int mixed = (int) ((stamp * 0x9E37_79B9_7F4A_7C15L) >>> 40);
         byte[] bytes = new byte[Entry.HEADER_BYTES + mixed % 200];
         Arrays.fill(bytes, (byte) (mixed >> 8));
         Entry.putHeader(new UnsafeBuffer(bytes), 0, false, stamp, 0);

@@ -187,7 +187,8 @@ final class LoneFaults {
         long term = leader.term();
         faults.burst(leader);
         run.runFor(chance.upTo(2 * MILLISECOND));
-        CompletableFuture<Void> handover = faults.handOver(leader, successor);
+        group.note(leader.id, "hands over", "to " + successor.id);
+        CompletableFuture<Void> handover = leader.raft.server().handOver(successor.id);
         long index = 0;
         while (!handover.isDone()) {
             index = leader.leads() ? leader.raft.last().index() : index;

@@ -46,6 +46,7 @@ final class Member implements Duty, RaftMember.Base {
     private final Peers peers;
 
     private RaftServer appliedFrom;
+    private long ledTerm;
     private Membership ledMembers;
     private int unproposed;
     private long caughtUpIndex = Long.MAX_VALUE;
@@ -113,7 +114,8 @@ final class Member implements Duty, RaftMember.Base {
 
     /** A leader names the members in its first entry, and in no step does it log two such entries. */
     private void observe() {
-        if (leads() && raft.membership() != ledMembers) {
+        if (leads() && (term() != ledTerm || !raft.membership().equals(ledMembers))) {
+            ledTerm = term();
             ledMembers = raft.membership();
             group.safety.onLoggedMembers(this, membersIndexUpTo(raft.last().index()));
         }
@@ -230,7 +232,7 @@ final class Member implements Duty, RaftMember.Base {
             return;
         }
         machine.hasForgotten &= machine.member != this || disk.isOfAnotherVenue;
-        if (!guard.memory().isSealed() && raft.settledLives() == peers.roll().lives()) {
+        if (!guard.memory().isSealed() && raft.settledLives().equals(lives())) {
             guard.memory().onTerm(Math.max(term(), guard.floorTerm()));
             disk.seal = 1 + group.chance.upTo(1L << 60);
             page.seal(raft.settledLives().of(id), disk.seal);

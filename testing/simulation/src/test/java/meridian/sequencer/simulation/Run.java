@@ -104,7 +104,7 @@ final class Run {
                 .orElse(null);
         if (group.isMajorityWhoeverVotes(
                         machine -> machine != victim && machine.member != null && machine.member.hasCaughtUp())
-                && (operator.isDone() || victim == null && group.members().count() == group.machines.size())) {
+                && (operator.isDone() || (victim == null && group.members().count() == group.machines.size()))) {
             begin("a minority stays away");
             if (victim != null) {
                 faults.cutPower(victim);

@@ -286,7 +286,7 @@ final class Safety {
     }
 
     long committedIndex() {
-        return commits.size() - 1;
+        return commits.size() - 1L;
     }
 
     Logged committed(long index) {
