@@ -19,4 +19,7 @@ public final class Appended {
 
     /** After an inconsistency, the entry from which the leader is to try again. */
     public long nextIndex;
+
+    /** With it, the term of the entry before that one in the follower's log. Release 0.5.0 says {@link LogStore#NO_TERM}. */
+    public long termBeforeNext;
 }

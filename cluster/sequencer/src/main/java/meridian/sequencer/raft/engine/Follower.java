@@ -47,10 +47,9 @@ final class Follower {
         if (reachesTooFarBack(append)) {
             answerAtOnce(link, append, Result.INCONSISTENCY, term, NO_INDEX, state.committedIndex() + 1);
         } else if (log.termAt(append.previousIndex) != append.previousTerm) {
-            // Back by one entry, not by a term, so that the stamps are compared at the last entry that the logs seem to
-            // share.
-            long nextIndex = Math.min(append.previousIndex, log.lastIndex() + 1);
-            answerAtOnce(link, append, Result.INCONSISTENCY, term, NO_INDEX, nextIndex);
+            answerAtOnce(link, append, Result.INCONSISTENCY, term, NO_INDEX, afterLastThatMayMatch(append));
+        } else if (needsAStamp(append) && log.stampUpTo(append.previousIndex) != NO_STAMP) {
+            refuseUnproved(link, append);
         } else if (isOfThisHistory(append)) {
             accept(link, append);
         }
@@ -60,6 +59,31 @@ final class Follower {
     private boolean reachesTooFarBack(Append append) {
         return append.previousIndex < state.committedIndex()
                 && (append.entries.count() > 0 || log.termAt(append.previousIndex) != append.previousTerm);
+    }
+
+    /** It passes over no entry that the logs seem to share, since their stamps are to be compared at the last such. */
+    private long afterLastThatMayMatch(Append append) {
+        long nextIndex = Math.min(append.previousIndex, log.lastIndex() + 1);
+        while (nextIndex > state.committedIndex() + 1 && log.termAt(nextIndex - 1) > append.previousTerm) {
+            nextIndex--;
+        }
+        return nextIndex;
+    }
+
+    /**
+     * Whether a leader's first word has no stamp, as when its log begins at a checkpoint, and yet would vouch for entries that are not
+     * committed here. If this log has any input up to there, the member does without those entries, and takes that checkpoint.
+     */
+    private boolean needsAStamp(Append append) {
+        return matchedIndex == NO_INDEX
+                && append.previousStamp == NO_STAMP
+                && append.previousIndex > state.committedIndex();
+    }
+
+    private void refuseUnproved(long link, Append append) {
+        if (log.stampUpTo(append.previousIndex) != STAMP_BEING_READ) {
+            answerAtOnce(link, append, Result.INCONSISTENCY, term, NO_INDEX, state.committedIndex() + 1);
+        }
     }
 
     /**
@@ -143,6 +167,7 @@ final class Follower {
         answer.result = result;
         answer.term = inTerm;
         answer.heartbeat = heartbeat;
+        answer.termBeforeNext = result == Result.INCONSISTENCY ? log.termAt(answer.nextIndex - 1) : NO_TERM;
         state.outbox.appended(link, answer);
     }
 }

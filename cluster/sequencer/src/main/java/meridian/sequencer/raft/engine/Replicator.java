@@ -147,7 +147,7 @@ final class Replicator {
         if (answer.result == Result.INCONSISTENCY) {
             reachedIndex = answer.nextIndex - 1;
             matchedIndex = Math.min(matchedIndex, reachedIndex);
-            probeFrom(Math.min(answer.nextIndex, log.lastIndex() + 1), state.nowNanos());
+            probeFrom(afterLastThatMayMatch(answer), state.nowNanos());
             return;
         }
         matchedIndex = Math.max(matchedIndex, answer.matchedIndex);
@@ -159,6 +159,15 @@ final class Replicator {
         if (!answer.heartbeat || answer.matchedIndex != NO_INDEX) {
             answeredCall = Math.max(answeredCall, answer.call);
         }
+    }
+
+    /** The follower has no entry of a later term before there. */
+    private long afterLastThatMayMatch(Appended answer) {
+        long index = Math.min(answer.nextIndex, log.lastIndex() + 1);
+        while (answer.termBeforeNext != NO_TERM && log.termAt(index - 1) > answer.termBeforeNext) {
+            index--;
+        }
+        return index;
     }
 
     private void onProbeMatched(long syncedIndex) {

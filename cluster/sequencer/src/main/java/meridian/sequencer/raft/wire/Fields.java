@@ -1,7 +1,9 @@
 package meridian.sequencer.raft.wire;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.UUID;
+import meridian.sequencer.raft.engine.Appended.Result;
 
 /** The numbers of the messages' fields, for {@link MessageReader} and {@link MessageWriter}. */
 final class Fields {
@@ -27,11 +29,17 @@ final class Fields {
     static final int ENTRY = 4;
     static final int COMMITTED_INDEX = 5;
 
-    // AppendEntriesReplyProto. The numbers of the results are their ordinals.
+    // AppendEntriesReplyProto.
     static final int NEXT_INDEX = 3;
     static final int RESULT = 4;
     static final int MATCHED_INDEX = 6;
     static final int HEARTBEAT = 7;
+
+    /** Ratis has no such field, and passes over it. */
+    static final int TERM_BEFORE_NEXT = 100;
+
+    /** By their numbers. */
+    static final List<Result> RESULTS = List.of(Result.SUCCESS, Result.NOT_LEADER, Result.INCONSISTENCY);
 
     // RequestVoteRequestProto
     static final int CANDIDATE_LAST = 3;

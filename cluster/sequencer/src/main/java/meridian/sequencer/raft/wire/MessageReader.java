@@ -17,8 +17,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  * another group. An append or its answer is valid until the next is read, and lacks the fields of its frame.
  */
 public final class MessageReader {
-    private static final Appended.Result[] RESULTS = Appended.Result.values();
-
     private final byte[] group;
     private final ProtoReader fields = new ProtoReader();
     private final ProtoReader inner = new ProtoReader();
@@ -86,18 +84,20 @@ public final class MessageReader {
         appended.nextIndex = 0;
         appended.matchedIndex = 0;
         appended.heartbeat = false;
+        appended.termBeforeNext = 0;
         for (begin(body, offset, length); next(); ) {
             switch (fields.field()) {
                 case Fields.TERM -> term = fields.number();
                 case Fields.NEXT_INDEX -> appended.nextIndex = fields.number();
                 case Fields.RESULT -> result = fields.number();
                 case Fields.MATCHED_INDEX -> appended.matchedIndex = fields.number();
+                case Fields.TERM_BEFORE_NEXT -> appended.termBeforeNext = fields.number();
                 case Fields.HEARTBEAT -> appended.heartbeat = fields.number() != 0;
                 default -> {}
             }
         }
-        require(result >= 0 && result < RESULTS.length, "an answer has an unknown result");
-        appended.result = RESULTS[(int) result];
+        require(result >= 0 && result < Fields.RESULTS.size(), "an answer has an unknown result");
+        appended.result = Fields.RESULTS.get((int) result);
         appended.callId = callId;
         appended.term = term;
         return appended;

@@ -42,9 +42,10 @@ public final class MessageWriter {
         return reply(answer.callId, answer.result == Appended.Result.SUCCESS)
                 .number(Fields.TERM, answer.term)
                 .number(Fields.NEXT_INDEX, answer.nextIndex)
-                .number(Fields.RESULT, answer.result.ordinal())
+                .number(Fields.RESULT, Fields.RESULTS.indexOf(answer.result))
                 .number(Fields.MATCHED_INDEX, answer.matchedIndex)
                 .flag(Fields.HEARTBEAT, answer.heartbeat)
+                .number(Fields.TERM_BEFORE_NEXT, answer.termBeforeNext)
                 .position();
     }
 

@@ -28,6 +28,7 @@ final class Messages {
         copy.result = answer.result;
         copy.heartbeat = answer.heartbeat;
         copy.matchedIndex = answer.matchedIndex;
+        copy.termBeforeNext = answer.termBeforeNext;
         copy.nextIndex = answer.nextIndex;
         return copy;
     }

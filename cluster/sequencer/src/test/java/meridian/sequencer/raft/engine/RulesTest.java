@@ -356,6 +356,32 @@ class RulesTest {
     }
 
     @Test
+    void aProbeWithoutAStampVouchesForNoInput() {
+        Scene scene = among(3, input(1, 10));
+        scene.hear(2, new Position(1, 1), LogStore.NO_STAMP);
+        require(scene.appended.result == Result.INCONSISTENCY && scene.appended.nextIndex == 1, "it needs no proof");
+        scene.hear(2, FIRST, LogStore.NO_STAMP);
+        require(scene.appended.result == Result.SUCCESS, "it refuses what is committed");
+    }
+
+    @Test
+    void eachSidePassesOverTermsThatTheOtherCannotHave() {
+        Scene follower = among(3, input(1, 10), input(3, 11), input(3, 12), input(3, 13));
+        follower.hear(4, new Position(2, 4), 14);
+        require(follower.appended.nextIndex == 2 && follower.appended.termBeforeNext == 1, "the follower creeps");
+
+        Scene leader = among(3, input(1, 10), input(3, 11), input(3, 12), input(3, 13));
+        leader.elect(2);
+        Appended answer = follower.appended;
+        answer.call = leader.appends.get(2).call;
+        answer.nextIndex = 4;
+        answer.termBeforeNext = 2;
+        leader.raft.onAppended(2, answer);
+        leader.pass(1);
+        require(leader.appends.get(2).previousIndex == 1, "the leader creeps");
+    }
+
+    @Test
     void aCandidateAsksAgainWhenALinkOpens() {
         Scene scene = among(3);
         scene.stand();

@@ -118,7 +118,7 @@ final class SimulatedStore implements LogStore {
     @Override
     public Entries read(long fromIndex, long endIndex, int enoughBytes) {
         Scene.require(fromIndex >= firstIndex(), "a compacted entry is read");
-        long end = Math.min(endIndex, fromIndex + 1 + enoughBytes / ENTRY_BYTES);
+        long end = Math.min(endIndex, fromIndex + 1 + enoughBytes / (long) ENTRY_BYTES);
         return new Batch(List.copyOf(entries.subList((int) fromIndex, (int) end)));
     }
 

@@ -42,7 +42,7 @@ final class SteadyMember implements LogStore, Entries, Outbox {
         cycle(0, entries);
         long committed = GROUP[VOTERS].raft.committedIndex();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
-        cycle(entries, 2 * entries);
+        cycle(entries, 2L * entries);
         long bytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
         Scene.require(GROUP[VOTERS].raft.committedIndex() - committed == entries, "not every entry was committed");
         return bytes;
