@@ -445,6 +445,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [960](960-raft-as-one-state-machine.md) Raft as one state machine
 - [970](970-leads-after-the-mends-of-version-6.md) Leads after the mends of version 6
 - [1000](1000-the-age-of-a-resent-order.md) The age of a resent order
+- [1040](1040-the-sequencer-runs-its-own-raft.md) The sequencer runs its own Raft
 - [1130](1130-a-host-that-withholds-the-processors.md) A host that withholds the processors
 
 ## Bugs
@@ -1024,6 +1025,8 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
 - [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
 - [TA1](bugs/TA1-the-lead-stayed-at-a-site-that-could-not-trade.md) The lead stayed at a site that could not trade
+- [RF1](bugs/RF1-an-unstamped-probe-vouched-for-a-foreign-log.md) A leader that had fetched a checkpoint vouched for another venue's log
+- [RF2, RF3](bugs/RF2-the-lead-went-back-to-a-stalled-disk.md) Two needless waits after a change of leader
 - [TA2, TA3](bugs/TA2-a-promotion-dropped-what-the-arbiter-held.md) A promotion dropped what the arbiter held
 - [X7](bugs/X7-a-forced-undo-reuses-numbers.md) A forced undo of a migration gives up records and reuses their numbers
 - [PC8](bugs/PC8-strict-clients-refused-the-certificates.md) Strict TLS clients refused the venue's certificates

@@ -27,3 +27,5 @@ Three cases in `MemberChangeTest` and one in `RejoinGuardTest`, all of which fai
 ## Cost
 
 Two more uses of Ratis's internals, which are checked at every start. A removal can take one more round trip.
+
+The tests that reached into Ratis [went with it](../1040-the-sequencer-runs-its-own-raft.md). `RulesTest.aNewcomerStandsOnlyOnceItIsAdmittedAndALateCopyDoesNotUndoThat` has their place.

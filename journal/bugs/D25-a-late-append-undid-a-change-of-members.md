@@ -25,3 +25,5 @@ A member refuses an append that its log already holds, if the newest change of m
 ## Cost
 
 None that can be measured: one comparison for each append.
+
+The tests that reached into Ratis [went with it](../1040-the-sequencer-runs-its-own-raft.md). `RulesTest.aNewcomerStandsOnlyOnceItIsAdmittedAndALateCopyDoesNotUndoThat` has their place.

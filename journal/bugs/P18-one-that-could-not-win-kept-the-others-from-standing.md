@@ -24,3 +24,5 @@ Safety does not rest on a pre-vote: in Ratis 3.2.2 one changes only a timer, the
 ## Cost
 
 None. Such an election still waits for Ratis's timer, which is up to a second.
+
+The tests that reached into Ratis [went with it](../1040-the-sequencer-runs-its-own-raft.md). `RulesTest.aPreVoteChangesNothing` has their place.

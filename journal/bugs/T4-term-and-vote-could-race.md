@@ -20,3 +20,5 @@ Ratis's elections are switched off. `Election` begins and concludes each round u
 
 `ElectionTest.theTermAndTheVoteChangeOnlyUnderTheServersLock` and `votesForOneTermDoNotMakeItTheLeaderOfALaterOne`.
 [Journal 470](../470-taking-thirteen-fixes-out-again.md) has the failure without the fix.
+
+The tests that reached into Ratis [went with it](../1040-the-sequencer-runs-its-own-raft.md). `RulesTest.votesForOneTermDoNotMakeItTheLeaderOfALaterOne` has their place.

@@ -19,3 +19,5 @@ We no longer call Ratis's handover. The leader stops proposing, urges its succes
 ## Test
 
 `ElectionTest.aCandidateThatCouldNotSaveItsVoteTriesAgain`. The pending handover has no test of its own, since the call that led to it is gone.
+
+The tests that reached into Ratis [went with it](../1040-the-sequencer-runs-its-own-raft.md). A vote that cannot be saved now stops the process.

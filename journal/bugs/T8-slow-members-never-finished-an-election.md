@@ -26,3 +26,5 @@ Each round that runs out makes the next twice as long, up to eight times. The te
 ## Cost
 
 A candidate that waits for a frozen voter waits up to a second, when its link is given up, and not half a second. That is only from its second round on.
+
+The tests that reached into Ratis [went with it](../1040-the-sequencer-runs-its-own-raft.md). `RulesTest.votersThatAnswerAfterTheLongestTimerStillElectIt` has their place.
