@@ -86,7 +86,7 @@ final class SimulatedStore implements LogStore {
 
     @Override
     public long lastIndex() {
-        return entries.size() - 1;
+        return entries.size() - 1L;
     }
 
     @Override
