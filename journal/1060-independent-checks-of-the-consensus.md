@@ -18,7 +18,7 @@ The product has two concessions. Six sizes are `Miniature`, so that the ring wra
 
 ## What the seeds found
 
-All were mended in the product, as [journal 1040](1040-the-sequencer-runs-its-own-raft.md) describes.
+These were mended in the product, as [journal 1040](1040-the-sequencer-runs-its-own-raft.md) describes.
 
 | Find | How often | Cause |
 |---|---|---|
@@ -34,11 +34,26 @@ Reading found two more: an exception of the engine's only closed a link, and the
 
 ## The gate
 
-@GATE@
+All of 10,000 seeds pass, with 4,354,983 commits and 70,229 leaders. The table has each seed's longest time without an answer, in simulated milliseconds.
+
+| Episode | Seeds | Median | p99 | Worst |
+|---|---|---|---|---|
+| After a storm, with a minority still away | 8,177 | 200 | 618 | 1,156 |
+| After a storm, when everybody returns | 9,379 | 46 | 510 | 788 |
+| The leader fails | 2,356 | 248 | 836 | 1,285 |
+| The leader hears nobody | 1,241 | 724 | 1,026 | 1,342 |
+| The leader dies in a change of members | 2,345 | 256 | 680 | 1,320 |
+| A handover | 1,224 | 38 | 194 | 365 |
+| A place is lost | 344 | 61 | 1,054 | 1,238 |
+| Slow hosts, where 6 s and eight fsyncs are allowed | 1,234 | 412 | 3,123 | 3,929 |
+
+Of 63 planted bugs, the seeds catch 60, among them 25 of the first 28. The slowest to show took 1,281 seeds. The other three are caught only by a scene of `RulesTest`.
+
+Two slow cases were left. A successor whose links are still being greeted loses its round at once, and the handover then takes 200 ms. And a leader that has stepped aside does not do so again for 2 s, even in a later term, which once kept input waiting for 1,953 ms.
 
 ## P11 and X21
 
-[P11](bugs/P11-no-leader-just-after-an-admission.md) did not show. @P11@ With either rule on leavers and unknown candidates planted out, the same scene does leave the group with no leader, so it can show that kind of fault. The code that was suspected is gone, and the old cause stays unproved.
+[P11](bugs/P11-no-leader-just-after-an-admission.md) did not show. Its scene ran in 2,345 seeds, and input never waited for over 1.4 s. With either rule on leavers and unknown candidates planted out, the same scene does leave the group with no leader, so it can show that kind of fault. The code that was suspected is gone, and the old cause stays unproved.
 
 The first and fifth finds are stalls of [X21](bugs/X21-stalls-of-25-seconds.md)'s kind: they need no fault but slow machines, and each election spoils the one before. They were found in the new engine, so they do not prove what happened under Ratis.
 
@@ -50,5 +65,5 @@ It never covered a leader that gets such an answer, a heartbeat's matched index,
 ## What we got wrong
 
 - We expected to catch every planted bug with the seeds. Three cannot be reached through the product's driver, which makes each harmless, and `planted.toml` says why. A scene of the engine's own test catches them.
-- Five of the first 28 and five of our own escaped the first checks. Each needed a step of a proof as a check, or a plot. A storm alone seldom draws five faults in the right order.
-- Four failures were the test's own. It twice began a lone fault before the group was whole, while links were still being greeted or a replaced machine's life was still spreading. It took a documented handover for a needless election, and its peers would not hand out a checkpoint that they already had. No limit on time was changed.
+- Five of the first 28, and six of our own, escaped the first checks. Those that could be reached each needed a step of a proof as a check, or a plot. A storm alone seldom draws five faults in the right order.
+- Some failures were the test's own. It began lone faults before the group was whole: while a wiped member still counted as one, links were being greeted, or a replaced machine's life was still spreading. It took a documented handover for a needless election, and its peers would not hand out a checkpoint that they already had. No limit on time was changed.

@@ -31,13 +31,15 @@ A member that has had no leader for 2 s now logs how it and its peers stand, whi
 
 ## Test
 
-There is none that fails, since nothing has repeated it: not 7 such kills on real processes, nor about 120 in one JVM, most of them with random delays, lost votes and slow appends. A review added six with the logs set by hand, in which either old member missed the admission or the newcomer heard the leader last, and each elected within about a second. The deterministic simulation cannot help, because it has a stand-in for Ratis and no elections of this kind. `MemberChangeTest` and `RandomMemberChangesTest` have the scenes that are understood.
+There is none that fails, since nothing has repeated it: not 7 such kills on real processes, nor about 120 in one JVM, most of them with random delays, lost votes and slow appends. A review added six with the logs set by hand, in which either old member missed the admission or the newcomer heard the leader last, and each elected within about a second. `MemberChangeTest` and `RandomMemberChangesTest` have the scenes that are understood.
 `MemberChangeTest.theLeaderDiesWhenOneOldMemberHasTheAdmissionAndTheOtherHasNot` is the nearest to what the logs showed: three members grow to four, the admission is uncommitted, and all three survivors are needed. It passes.
 The outsider's `rounds` keeps making the scene, and if nobody leads within 5 s it saves every sequencer's status and threads. It has killed the leader in 22 changes of members, additions and removals, and another was elected each time ([195](../195-two-hundred-rounds-of-faults.md)).
 Nine more kills on real processes, each as the leader first showed four members, had small segments, 2,000 orders a second and very busy processors. Another member led within 0.9 s each time.
 
 The model of members had left out a newcomer's floor, and that it is sent entries which are not committed. [With both](../../experiments/newcomers), Spin finds an electable member in each of 603,861 states of four sequencers and 4,091,728 of five, if the floor comes from a leader that has committed its whole log.
 With a floor at an entry that then dies with its leader, it does find states with no leader. Those that were read need a second fault, such as a member that restarts during the change, which P11's scene did not have.
+
+Ratis's server has since gone, and [the simulation of the consensus](../1060-independent-checks-of-the-consensus.md) plays this scene with the engine that replaced it. In 2,345 seeds input never waited for over 1.4 s.
 
 ## Cost
 

@@ -21,7 +21,7 @@ The leader's status says whether it holds batches of that link, or has stopped r
 
 ## Test
 
-`SlowCommitTest`.
+`SlowCommitTest`. [The simulation of the consensus](../1060-independent-checks-of-the-consensus.md) also runs starved hosts with slow disks. It found two stalls of this kind in the engine that replaced Ratis, which are mended. Its worst wait is now 3.9 s in 1,234 seeds.
 
 ## Cost
 

@@ -198,7 +198,10 @@ final class LoneFaults {
         run.require(!handover.isCompletedExceptionally() && successor.member.term() == term + 1, "a handover fails");
         run.awaitAnswer();
 
-        run.require(group.safety.committed(index).term() == term, "a handover loses input");
+        run.require(
+                index <= group.safety.committedIndex()
+                        && group.safety.committed(index).term() == term,
+                "a handover loses input");
     }
 
     /** Promise 18. The disk has the venue's terms and indices, with other input. */
