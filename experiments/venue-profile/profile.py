@@ -11,12 +11,14 @@ import re
 import shutil
 import signal
 import socket
+import statistics
 import struct
 import subprocess
 import tempfile
 import threading
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -39,10 +41,11 @@ class Thread:
 @dataclass(frozen=True)
 class Sample:
     at: float
-    # Seconds so far: running, runnable but waiting for a processor, and running in the kernel.
-    threads: dict[Thread, tuple[float, float, float]]
+    # So far: seconds running, waiting for a processor and running in the kernel, and turns on a processor.
+    threads: dict[Thread, tuple[float, float, float, int]]
     machine: list[int]
     packets: list[int]
+    statuses: dict[str, dict[str, Any]]
 
 
 def shrink(text: str, length: float, scale: float, faults: bool) -> str:
@@ -73,20 +76,24 @@ def java_processes(root: int) -> dict[int, str]:
     return found
 
 
-def sample(root: int) -> Sample:
+def sample(root: int, ports: dict[str, int] | None = None) -> Sample:
+    with ThreadPoolExecutor(32) as pool:
+        statuses = dict(zip(ports or {}, pool.map(status, (ports or {}).values()), strict=True))
+    at = time.time()
     threads = {}
     for pid, node in java_processes(root).items():
         for task in Path(f"/proc/{pid}/task").glob("*"):
             try:
                 head, _, fields = (task / "stat").read_text().rpartition(") ")
-                ran, waited, _ = (task / "schedstat").read_text().split()
+                ran, waited, turns = (task / "schedstat").read_text().split()
             except OSError:
                 continue
             thread = Thread(node, head.partition("(")[2], int(task.name))
-            threads[thread] = (int(ran) / 1e9, int(waited) / 1e9, int(fields.split()[12]) / TICKS)
+            threads[thread] = (int(ran) / 1e9, int(waited) / 1e9, int(fields.split()[12]) / TICKS, int(turns))
     lines = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
     ours = [line for line in lines if re.fullmatch(r"cpu\d+", line[0]) and int(line[0][3:]) in os.sched_getaffinity(0)]
-    return Sample(time.time(), threads, [sum(int(line[column]) for line in ours) for column in range(1, 9)], packets())
+    ticks = [sum(int(line[column]) for line in ours) for column in range(1, 9)]
+    return Sample(at, threads, ticks, packets(), statuses)
 
 
 def packets() -> list[int]:
@@ -145,7 +152,7 @@ def favour(patterns: list[str], root: int, cluster: Path, ended: float, out: Pat
         before, since = status(port), time.time()
         time.sleep(2)
         if before and (after := status(port)):
-            done = after["requests"] - after["orders_shed"] - before["requests"] + before["orders_shed"]
+            done = executed(after) - executed(before)
             rates[pattern].append(f"{done / (time.time() - since) / 1e3:.0f}({after['requests_in_flight'] / 1e3:.1f})")
     lines = [f"{pattern}: {' '.join(each)}" for pattern, each in rates.items()]
     (out / "favour").write_text("thousands a second(in flight)\n" + "\n".join(lines) + "\n")
@@ -164,25 +171,67 @@ def kind(name: str) -> str:
 
 
 def usage(samples: list[Sample]) -> dict[Thread, list[float]]:
-    """Shares of a processor: running, waiting, in the kernel, and running in the thread's busiest interval."""
+    """Shares of a processor: running, waiting, and in the kernel. Then turns a second, and the share of its busiest interval."""
     span = samples[-1].at - samples[0].at
-    used: dict[Thread, list[float]] = collections.defaultdict(lambda: [0.0] * 4)
+    used: dict[Thread, list[float]] = collections.defaultdict(lambda: [0.0] * 5)
     for before, after in zip(samples, samples[1:], strict=False):
         for thread, now in after.threads.items():
-            then = before.threads.get(thread, (0, 0, 0))
-            for column in range(3):
+            then = before.threads.get(thread, (0, 0, 0, 0))
+            for column in range(4):
                 used[thread][column] += (now[column] - then[column]) / span
-            used[thread][3] = max(used[thread][3], (now[0] - then[0]) / (after.at - before.at))
+            used[thread][4] = max(used[thread][4], (now[0] - then[0]) / (after.at - before.at))
     return dict(sorted(used.items(), key=lambda item: -item[1][0]))
 
 
-def by_kind(used: dict[Thread, list[float]]) -> list[str]:
+def grouped(used: dict[Thread, list[float]]) -> dict[str, list[list[float]]]:
     groups = collections.defaultdict(list)
     for thread, shares in used.items():
         name = "jit" if "Compile" in thread.name else f"{kind(thread.node)}:{kind(thread.name).split('/')[-1]}"
         groups[name].append(shares)
+    return groups
+
+
+def by_kind(used: dict[Thread, list[float]]) -> list[str]:
+    groups = grouped(used)
     totals = sorted(((sum(s[0] for s in group), name) for name, group in groups.items()), reverse=True)
     return [f"{name} {total:.2f}({groups[name][0][0]:.2f})" for total, name in totals if total >= 0.05]
+
+
+def by_second(samples: list[Sample]) -> list[str]:
+    """What was executed in each second, what room the machine had, who was behind, and how full the heavy threads were."""
+    lines = ["k/s|idle,withheld,waiting,jit|k in flight,behind:witness,risk|% ran+waited:witness,risk,desk,load"]
+    for before, after in itertools.pairwise(samples):
+        span = after.at - before.at
+        desks = [(before.statuses[name], now) for name, now in after.statuses.items() if kind(name) == "orders"]
+        done = sum(executed(now) - executed(then) for then, now in desks if now and then)
+        flying = sum(now.get("requests_in_flight", 0) for _, now in desks)
+        places = collections.defaultdict(list)
+        for name, now in after.statuses.items():
+            places[kind(name)].append(now.get("sequence", now.get("head")) or 0)
+        newest = max(max(each) for each in places.values())
+        witness, risk = newest - statistics.median(places["matching"]), newest - max(places["risk"])
+        ticks = [(now - then) / TICKS / span for then, now in zip(before.machine, after.machine, strict=True)]
+        groups = grouped(usage([before, after]))
+        waiting = sum(shares[1] for group in groups.values() for shares in group)
+        heavy = [groups[name][0] for name in ("matching:core", "risk:core", "orders:orders", "load:load") if name in groups]
+        lines.append(
+            f"{done / span / 1e3:.0f}|{ticks[3] + ticks[4]:.0f},{ticks[7]:.0f},{waiting:.0f},"
+            f"{sum(shares[0] for shares in groups['jit']):.1f}|{flying / 1e3:.0f},{witness / 1e3:.0f},{risk / 1e3:.0f}|"
+            + ",".join(f"{100 * ran:.0f}+{100 * waited:.0f}" for ran, waited, *_ in heavy)
+        )
+    return lines
+
+
+def compilers(samples: list[Sample]) -> str:
+    """The processors that each kind of process spent on compiling."""
+    shares: dict[str, float] = collections.defaultdict(float)
+    for thread, (ran, *_) in usage(samples).items():
+        shares[kind(thread.node)] += ran if "Compile" in thread.name else 0
+    return " ".join(f"{name} {share:.2f}" for name, share in sorted(shares.items()))
+
+
+def executed(front_end: dict[str, Any]) -> int:
+    return int(front_end["requests"] - front_end["orders_shed"])
 
 
 def machine(samples: list[Sample]) -> str:
@@ -289,6 +338,7 @@ def main() -> int:
     if options.profiler:
         flags += f" -XX:+StartAttachListener -agentpath:{options.profiler}"
     start = f"start,threads,{'event=alloc,interval=256k,total' if options.garbage else 'event=cpu,interval=5ms'}"
+    subprocess.run(["./meridian", "--version"], check=True, stdout=subprocess.DEVNULL)  # Builds, without those flags.
     Path(".meridian").mkdir(exist_ok=True)
     with tempfile.TemporaryDirectory(dir=".meridian") as data, (out / "log").open("w") as log:
         command = ["./meridian", "bench", out / "workload.toml", "--report", out / "report.json", "--data", data]
@@ -304,29 +354,30 @@ def main() -> int:
             return 1
         time.sleep(max(0, first - 2))
         nodes = java_processes(bench.pid)
+        cluster = next(Path(data).glob("*/cluster.toml"))
+        ports = {node["name"]: node["port"] for node in tomllib.loads(cluster.read_text())["node"]}
         time.sleep(max(0, began + first - time.time()))
         for pid in nodes if options.profiler else ():
             tell_profiler(pid, options.profiler, start)
         if options.profiler:
-            cluster = next(Path(data).glob("*/cluster.toml"))
             threading.Thread(target=follow, args=(cluster, began + 0.5, began + last, out)).start()
         if options.favour:
-            cluster = next(Path(data).glob("*/cluster.toml"))
             threading.Thread(target=favour, args=(options.favour, bench.pid, cluster, began + last, out)).start()
-        samples = [sample(bench.pid)]
+        samples = [sample(bench.pid, ports)]
         while time.time() < began + last - 0.5:
-            time.sleep(min(2, began + last - time.time()))
-            samples.append(sample(bench.pid))
+            time.sleep(1 - (time.time() - began - first) % 1)
+            samples.append(sample(bench.pid, ports))
         for pid, node in nodes.items() if options.profiler else ():
             tell_profiler(pid, options.profiler, f"stop,collapsed,simple,threads,file={out}/stacks/{node}.collapsed")
 
         used = usage(samples)
         rows = [
-            f"{ran:5.2f} {waited:5.2f} {kernel:5.2f} {peak:5.2f}  {thread.node} {thread.name}"
-            for thread, (ran, waited, kernel, peak) in used.items()
+            f"{ran:5.2f} {waited:5.2f} {kernel:5.2f} {turns:6.0f} {peak:5.2f}  {thread.node} {thread.name}"
+            for thread, (ran, waited, kernel, turns, peak) in used.items()
             if ran >= 0.01
         ]
-        (out / "threads").write_text("  ran  wait kernel peak\n" + "\n".join(rows) + "\n")
+        (out / "threads").write_text("  ran  wait kernel turns  peak\n" + "\n".join(rows) + "\n")
+        (out / "seconds").write_text("\n".join(by_second(samples)) + "\n")
         (out / "methods").write_text(methods(out / "stacks", last - first, 0.005))
         pauses = stalls(out / "pauses", nodes, began + 0.5, began + last)
         (out / "stalls").write_text("\n".join(pauses) + "\n")
@@ -334,6 +385,8 @@ def main() -> int:
         (out / "traps").write_text("\n".join(traps) + "\n")
         tail = [
             f"top phase: {machine(samples)}; waiting for a processor {sum(s[1] for s in used.values()):.1f}",
+            f"venue {sum(s[0] for thread, s in used.items() if kind(thread.node) not in ('load', 'bench')):.1f} processors",
+            f"compilers: {compilers(samples)}; in the first 3 s: {compilers(samples[:4])}",
             f"{len(traps)} traps; {len(pauses)} pauses over {STALL_MS} ms: {', '.join(pauses[:4])}",
             "processors(busiest) " + ", ".join(by_kind(used)),
         ]
@@ -341,6 +394,8 @@ def main() -> int:
         for logs in Path(data).glob("*/logs"):
             shutil.copytree(logs, out / "logs", dirs_exist_ok=True)
         if options.no_check:
+            while bench.poll() is None and "checking" not in (out / "log").read_text():
+                time.sleep(0.1)
             bench.send_signal(signal.SIGTERM)
         elif options.profiler:
             while bench.poll() is None and "checking" not in (out / "log").read_text():
