@@ -317,7 +317,7 @@ def main() -> int:
     parser.add_argument("--length", type=float, default=1, help="multiplies the times")
     parser.add_argument("--scale", type=float, default=1, help="multiplies the rates, sessions, accounts and orders")
     parser.add_argument("--no-faults", action="store_true")
-    parser.add_argument("--no-check", action="store_true", help="stop after the phases, with no verdict or latency")
+    parser.add_argument("--no-check", action="store_true", help="stop when the checker starts; the log has the unchecked figures")
     parser.add_argument("--profiler", type=Path, help="libasyncProfiler.so")
     parser.add_argument("--garbage", action="store_true", help="have the profiler count allocations instead")
     parser.add_argument("--favour", action="append", help="threads that take turns at a higher priority; needs root")
@@ -404,7 +404,8 @@ def main() -> int:
         bench.wait()
         for logs in Path(data).glob("*/logs"):
             shutil.copytree(logs, out / "logs", dirs_exist_ok=True)
-    lines = [(out / "log").read_text().splitlines()[-1][:300]]
+    printed = (out / "log").read_text()
+    lines = re.findall(r"not yet checked.*", printed) if options.no_check else [printed.splitlines()[-1][:300]]
     if (out / "report.json").exists():
         lines += outcome(json.loads((out / "report.json").read_text()), [phase["rate"] for phase in phases], top)
     lines.append(f"took {time.time() - started:.0f} s, {began - started:.0f} before the phases")

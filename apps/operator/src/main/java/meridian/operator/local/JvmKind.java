@@ -33,6 +33,9 @@ public enum JvmKind {
             return ownOptions();
         }
         List<String> flags = new ArrayList<>(Jvm.options("node"));
+        if (this == FRONTEND) {
+            flags.addAll(Jvm.options("sockets"));
+        }
         flags.addAll(ownOptions());
         String extra = System.getenv().getOrDefault("MERIDIAN_JVM_FLAGS", "");
         Stream.of(extra.split("\\s+")).filter(flag -> !flag.isEmpty()).forEach(flags::add);

@@ -36,10 +36,6 @@ public final class LoadGenerator implements AutoCloseable {
             "-XX:MaxTenuringThreshold=0",
             "-XX:+AlwaysPreTouch",
             "-XX:CICompilerCount=3",
-            // Code compiled without its rare branches is thrown away at the first backlog or lost connection
-            // (journal/185).
-            "-XX:PerMethodTrapLimit=0",
-            "-XX:PerBytecodeTrapLimit=0",
             "-XX:+UseCompressedOops",
             "-XX:+UseCondCardMark",
             "-Xmn384m",
@@ -106,6 +102,7 @@ public final class LoadGenerator implements AutoCloseable {
 
     public static List<String> jvmFlags(List<String> more) {
         List<String> flags = new ArrayList<>(JVM_FLAGS);
+        flags.addAll(Jvm.options("sockets"));
         flags.addAll(more);
         return flags;
     }
