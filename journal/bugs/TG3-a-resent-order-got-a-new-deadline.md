@@ -22,6 +22,8 @@ Once version 6 is final, the venue also knows how each connection ended. If the 
 
 That rule was first built for every login that resumes, since resends come first and at once. A tester then showed that a program which connects for each order, and sets no deadline, never traded again: ten orders of ten were rejected, and 0.5.0 took them all (TA4). Its new order has the very bytes of a resent one.
 
+At first every end of a link counted as a hang-up. A tester showed that an order which was lost to a wrong sum or a reset then executed 5 s old (TT1). Now a link has the reason `HUNG_UP` only if its peer closed it in good order and every byte was delivered.
+
 Requiring a deadline would stop the same program, and the released manual allows 0.
 
 ## Still open

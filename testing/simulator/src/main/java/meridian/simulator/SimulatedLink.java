@@ -30,6 +30,7 @@ final class SimulatedLink implements Link {
     private boolean opened;
     private boolean paused;
     private boolean closed;
+    private boolean wasReset;
     private boolean closeReported;
     private Object attachment;
     private long frameSpacingNanos;
@@ -61,8 +62,9 @@ final class SimulatedLink implements Link {
         transmit();
         int frames = received.isEmpty() ? 0 : deliver();
         if (closed || (peer.closed && received.isEmpty() && peer.reaches(this))) {
+            String reason = closed || peer.wasReset ? "closed" : LinkHandler.HUNG_UP;
             closed = closeReported = true;
-            handler.onClose(this, "closed");
+            handler.onClose(this, reason);
         }
         return frames;
     }
@@ -142,6 +144,7 @@ final class SimulatedLink implements Link {
     }
 
     void reset() {
+        wasReset = true;
         shut();
         if (peer != null) {
             peer.received.clear();

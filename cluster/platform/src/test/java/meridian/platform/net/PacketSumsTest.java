@@ -71,6 +71,18 @@ class PacketSumsTest {
     }
 
     @Test
+    void onlyAPeerWhoseEveryByteWasDeliveredHasHungUp() throws IOException {
+        heardByTheServer(TWO_SPANS.getBytes(ISO_8859_1));
+        assertThat(server.endReason).isEqualTo(LinkHandler.HUNG_UP);
+
+        heardByTheServer(flipped(TWO_SPANS.indexOf("900") * Byte.SIZE));
+        assertThat(server.endReason).isNotEqualTo(LinkHandler.HUNG_UP);
+
+        heardByTheServer((TWO_SPANS + packet("unvouched")).getBytes(ISO_8859_1));
+        assertThat(server.endReason).isNotEqualTo(LinkHandler.HUNG_UP);
+    }
+
+    @Test
     void theSideThatDialsBegins() {
         InetSocketAddress farEnd = new InetSocketAddress("127.0.0.1", FreePorts.next());
         Recorder wire = new Recorder();

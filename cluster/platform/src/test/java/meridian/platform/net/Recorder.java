@@ -11,6 +11,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Recorder implements LinkHandler {
     final List<String> heard = new ArrayList<>();
     Link link;
+    String endReason;
     Consumer<Link> afterFrame = any -> {};
 
     void say(String... frames) {
@@ -35,5 +36,6 @@ final class Recorder implements LinkHandler {
     @Override
     public void onClose(Link closed, String reason) {
         heard.add("close");
+        endReason = reason;
     }
 }

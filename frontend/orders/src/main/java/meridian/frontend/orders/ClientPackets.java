@@ -162,7 +162,11 @@ final class ClientPackets implements LinkHandler {
     @Override
     public void onClose(Link link, String reason) {
         if (link.attachment() instanceof Connection connection) {
-            connection.onClosedByClient();
+            if (HUNG_UP.equals(reason)) {
+                connection.onClosedByClient();
+            } else {
+                connection.close();
+            }
         } else if (link.attachment() instanceof SharedConnection shared) {
             shared.onClose(reason);
         }

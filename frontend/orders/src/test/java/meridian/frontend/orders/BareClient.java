@@ -21,6 +21,7 @@ final class BareClient implements LinkHandler {
     final List<Response> responses = new ArrayList<>();
     final List<Notice> notices = new ArrayList<>();
     final Link link;
+    Runnable reset;
     boolean accepted;
     String timeline;
     boolean closed;
@@ -34,6 +35,7 @@ final class BareClient implements LinkHandler {
     BareClient(SteppedVenue venue, int frontEnd, String host) {
         this.venue = venue;
         SimulatedNetwork network = venue.newNetwork(host);
+        reset = () -> network.resetLinks(() -> true);
         link = network.connect(venue.frontEnd(frontEnd).address(), Wire.SOUP, this);
         network.poll(0);
         venue.stepAlso(nowNanos -> network.poll(0));

@@ -58,6 +58,14 @@ class ResentOrdersTest {
     }
 
     @Test
+    void norAfterAConnectionThatWasReset() {
+        first.reset.run();
+        venue.runMillis(5_000);
+
+        expectLate(outcome(resume(first, 2), Messages.order(1)));
+    }
+
+    @Test
     void butAQuickMoveCostsItNothing() {
         venue.runMillis(5_000);
         outcome(first, Messages.order(1));

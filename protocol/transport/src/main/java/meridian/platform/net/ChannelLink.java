@@ -222,7 +222,7 @@ final class ChannelLink extends FramedLink {
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
-            end("closed by the peer");
+            end(LinkHandler.HUNG_UP);
         }
 
         @Override

@@ -432,6 +432,9 @@ abstract class FramedLink extends BatchingLink {
         }
         boolean onlyATornFrameIsLeft = endReason != null && !paused;
         if (!unread.isReadable() || !isOpen() || onlyATornFrameIsLeft) {
+            if (unread.isReadable() && LinkHandler.HUNG_UP.equals(endReason)) {
+                endReason = "closed by the peer, with its last bytes not delivered";
+            }
             dropUnread();
         } else if (!unreadIsLent && unread.readerIndex() >= unread.readableBytes()) {
             unread.discardReadBytes();

@@ -156,7 +156,7 @@ final class SocketLink extends FramedLink implements EpollIoHandle {
                 reads++) {
             int length = socket.recvAddress(bytes.memoryAddress(), 0, largestReadBytes());
             if (length < 0) {
-                end("closed by the peer");
+                end(LinkHandler.HUNG_UP);
             } else if (length > 0) {
                 onBytes(bytes.setIndex(0, length));
             }

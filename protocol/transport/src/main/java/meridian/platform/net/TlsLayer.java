@@ -134,7 +134,7 @@ final class TlsLayer {
         if (failure != null) {
             fail(failure);
         } else if (heardGoodbye) {
-            link.end("closed by the peer"); // It may keep its socket open for the answer.
+            link.end(LinkHandler.HUNG_UP); // It may keep its socket open for the answer.
         }
     }
 

@@ -137,7 +137,7 @@ public final class SharedLink {
         } else if (type == END && length == 1) {
             SharedChannel ended = incoming;
             forget(ended);
-            ended.onEnded("closed by the peer");
+            ended.onEnded(LinkHandler.HUNG_UP);
         } else if (type == CREDIT && length == 1) {
             incoming.onCredit();
         } else {
