@@ -364,7 +364,7 @@ def main() -> int:
         if options.favour:
             threading.Thread(target=favour, args=(options.favour, bench.pid, cluster, began + last, out)).start()
         samples = [sample(bench.pid, ports)]
-        while time.time() < began + last - 0.5:
+        while len(samples) < 2 or time.time() < began + last - 0.5:
             time.sleep(1 - (time.time() - began - first) % 1)
             samples.append(sample(bench.pid, ports))
         for pid, node in nodes.items() if options.profiler else ():
