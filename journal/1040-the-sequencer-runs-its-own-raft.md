@@ -52,6 +52,20 @@ Both builds ran in turns on a quiet machine with 32 processors, at 300,000 reque
 
 So the switch is no slower, and these runs show no gain either: the three on a host that withheld nothing are alike. What it gains is that a failure can be replayed.
 
+Three sequencers in one JVM, with about 900 small entries a second, were counted once for 10 s on each build. The processors were full, so the times are rough.
+
+| For each entry, over all three | Ratis | Our own |
+|---|---|---|
+| Bytes that the consensus threads allocate, surveys included | 24,107 | 4,991 |
+| The same for the log's and the stream's threads | 1,545 | 279 |
+| Processor time of those three kinds of thread, in µs | 1,222 | 976 |
+| Threads in the JVM | 56 | 31 |
+
+The engine allocates nothing for an entry, which `RulesTest` checks. Most of what is left is probably the surveys, which were not counted apart.
+
+`WrongRelayTest.norDoesItStayWhereThatRelaysStreamEnds` and `SlowDiskTest.aStalledFollowerIsSentLittleAndCountsAgainOnceItsDiskIsBack` had failed under Ratis on a host that withheld most of its time.
+Each passed one run on two shared processors, in a JVM that was stopped for three quarters of the time, in spells of up to 290 ms. We did not try Ratis in that scene.
+
 The outsider's `wilder` held. So did its `members` with sequencers of both releases, each of which opened the other's disk at every start. `MixedSequencersTest` does that in the middle of a change of members too.
 
 ## What we got wrong
