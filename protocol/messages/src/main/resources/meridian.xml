@@ -473,6 +473,8 @@
     <field name="quorum" id="30" type="uint8" sinceVersion="3"/>
     <field name="allowFewerFeeds" id="31" type="Flag" sinceVersion="3"/>
     <field name="auctionMillis" id="32" type="int64" sinceVersion="4"/>
+    <field name="makerFeeDiscount" id="33" type="int8" sinceVersion="6" description="Hundredths of a basis point that come off the whole rate, from 0 to 99"/>
+    <field name="takerFeeDiscount" id="34" type="int8" sinceVersion="6"/>
   </sbe:message>
   <sbe:message name="OpenAccount" id="22">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -632,6 +634,14 @@
     <field name="tierQuantity" id="20" type="int64"/>
     <field name="maxOpenInterest" id="21" type="int64"/>
     <field name="impactNotional" id="22" type="int64"/>
+    <field name="makerFeeDiscount" id="23" type="int8" sinceVersion="6"/>
+    <field name="takerFeeDiscount" id="24" type="int8" sinceVersion="6"/>
+  </sbe:message>
+  <sbe:message name="SetPositionLimit" id="54" sinceVersion="6">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="maxQuantity" id="2" type="int64" description="-1 for none"/>
+    <field name="accountId" id="3" type="int32"/>
+    <field name="instrumentId" id="4" type="int16"/>
   </sbe:message>
   <sbe:message name="OpenSubAccount" id="59" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -650,6 +660,10 @@
     <field name="spotTakerBps" id="4" type="int16"/>
     <field name="perpetualMakerBps" id="5" type="int16"/>
     <field name="perpetualTakerBps" id="6" type="int16"/>
+    <field name="spotMakerDiscount" id="7" type="int8" sinceVersion="6"/>
+    <field name="spotTakerDiscount" id="8" type="int8" sinceVersion="6"/>
+    <field name="perpetualMakerDiscount" id="9" type="int8" sinceVersion="6"/>
+    <field name="perpetualTakerDiscount" id="10" type="int8" sinceVersion="6"/>
   </sbe:message>
   <sbe:message name="SetAccountTier" id="58" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -1063,6 +1077,8 @@
     <field name="tierQuantity" id="22" type="int64"/>
     <field name="maxOpenInterest" id="23" type="int64"/>
     <field name="impactNotional" id="24" type="int64"/>
+    <field name="makerFeeDiscount" id="25" type="int8" sinceVersion="6"/>
+    <field name="takerFeeDiscount" id="26" type="int8" sinceVersion="6"/>
   </sbe:message>
   <sbe:message name="AuctionUpdate" id="155" sinceVersion="4">
     <field name="sequence" id="1" type="int64"/>
@@ -1364,6 +1380,10 @@
     <field name="spotTakerBps" id="3" type="int16"/>
     <field name="perpetualMakerBps" id="4" type="int16"/>
     <field name="perpetualTakerBps" id="5" type="int16"/>
+    <field name="spotMakerDiscount" id="6" type="int8" sinceVersion="6"/>
+    <field name="spotTakerDiscount" id="7" type="int8" sinceVersion="6"/>
+    <field name="perpetualMakerDiscount" id="8" type="int8" sinceVersion="6"/>
+    <field name="perpetualTakerDiscount" id="9" type="int8" sinceVersion="6"/>
   </sbe:message>
   <sbe:message name="SubAccountReport" id="281" sinceVersion="4">
     <field name="accountId" id="1" type="int32"/>
@@ -1379,6 +1399,7 @@
     <field name="leverage" id="5" type="int32"/>
     <field name="instrumentId" id="6" type="int16"/>
     <field name="marginMode" id="7" type="MarginMode"/>
+    <field name="positionLimit" id="8" type="int64" description="-1 for none"/>
   </sbe:message>
   <sbe:message name="BalanceReport" id="243">
     <field name="assetId" id="1" type="int16"/>
@@ -1436,6 +1457,8 @@
     <field name="quorum" id="35" type="uint8" sinceVersion="3"/>
     <field name="freshFeeds" id="36" type="uint8" sinceVersion="3" description="Bit n is set if the feed in place n has a fresh price"/>
     <field name="amendments" id="37" type="int32" sinceVersion="4"/>
+    <field name="makerFeeDiscount" id="38" type="int8" sinceVersion="6"/>
+    <field name="takerFeeDiscount" id="39" type="int8" sinceVersion="6"/>
   </sbe:message>
   <sbe:message name="VenueReport" id="247">
     <field name="rules" id="1" type="uint8"/>

@@ -102,6 +102,21 @@ class LeverageTest {
         }
     }
 
+    @Test
+    void anOperatorSetsFractionalFeesAndAPositionLimit() throws Exception {
+        assertThat(succeed("amend-instrument ETH-PERP --taker-fee-bps 5.5 --maker-fee-bps -0.25"))
+                .contains("5.5", "-0.25");
+        succeed("set-fee-tier 1 --maker-fee-bps 0.5 --taker-fee-bps 3.75");
+        assertThat(succeed("fee-tiers")).contains("maker 0.5 and taker 3.75");
+        succeed("set-position-limit 12 ETH-PERP 0.5");
+        assertThat(succeed("account -s 12")).contains("The position limit on ETH-PERP is 0.5");
+        assertThat(Shell.on(venue, "order buy 1 ETH-PERP -s 12").toString()).contains("PositionLimit");
+    }
+
+    private static String succeed(String command) {
+        return Shell.succeedInTime(venue, command);
+    }
+
     @AfterAll
     static void down() {
         Shell.on(venue, "down --erase");

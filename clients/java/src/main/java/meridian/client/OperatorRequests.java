@@ -45,6 +45,7 @@ import meridian.protocol.sbe.SetFeeTierEncoder;
 import meridian.protocol.sbe.SetFeedsEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.SetLimitsEncoder;
+import meridian.protocol.sbe.SetPositionLimitEncoder;
 import meridian.protocol.sbe.SetRetentionEncoder;
 import meridian.protocol.sbe.SetRolesEncoder;
 import meridian.protocol.sbe.SetSenderCompIdEncoder;
@@ -375,7 +376,11 @@ public abstract class OperatorRequests {
                 .spotMakerBps(tier.spotMakerBps())
                 .spotTakerBps(tier.spotTakerBps())
                 .perpetualMakerBps(tier.perpetualMakerBps())
-                .perpetualTakerBps(tier.perpetualTakerBps()));
+                .perpetualTakerBps(tier.perpetualTakerBps())
+                .spotMakerDiscount(tier.spotMakerDiscount())
+                .spotTakerDiscount(tier.spotTakerDiscount())
+                .perpetualMakerDiscount(tier.perpetualMakerDiscount())
+                .perpetualTakerDiscount(tier.perpetualTakerDiscount()));
     }
 
     /** Tier 0 pays each instrument's own rates. */
@@ -384,6 +389,19 @@ public abstract class OperatorRequests {
                 .wrapAndApplyHeader(buffer, 0, header())
                 .accountId(accountId)
                 .tier(uint8(tier)));
+    }
+
+    /**
+     * Limits an account's position and orders on each side of a perpetual. It closes and cancels nothing, and needs cluster version 6 to be final.
+     *
+     * @param maxQuantity 0 allows only closing orders, and -1 lifts the limit
+     */
+    public CompletableFuture<Response.Done> setPositionLimit(int accountId, int instrumentId, long maxQuantity) {
+        return call(buffer -> new SetPositionLimitEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .accountId(accountId)
+                .instrumentId(int16(instrumentId))
+                .maxQuantity(maxQuantity));
     }
 
     /** It begins with its parent's clearing firm, limits and fee tier. */

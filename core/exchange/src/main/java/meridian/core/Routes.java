@@ -73,6 +73,7 @@ import meridian.protocol.sbe.SetFeedsDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLeverageDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
+import meridian.protocol.sbe.SetPositionLimitDecoder;
 import meridian.protocol.sbe.SetProtectionDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetRolesDecoder;
@@ -308,6 +309,7 @@ final class Routes {
                 ListInstrumentDecoder.observedAtEncodingOffset(),
                 ListInstrumentDecoder.feedsEncodingOffset(),
                 ListInstrumentDecoder.auctionMillisEncodingOffset(),
+                ListInstrumentDecoder.makerFeeDiscountEncodingOffset(),
                 ListInstrumentDecoder.BLOCK_LENGTH);
         operator(
                 SetFeedsDecoder.TEMPLATE_ID,
@@ -334,11 +336,12 @@ final class Routes {
     }
 
     private void routeAmendments(Amendments amendments, Members members) {
-        operator(
+        routeExtended(
                 AmendInstrumentDecoder.TEMPLATE_ID,
+                AmendInstrumentDecoder.makerFeeDiscountEncodingOffset(),
                 AmendInstrumentDecoder.BLOCK_LENGTH,
-                new AmendInstrumentDecoder()::wrap,
-                amendments::onAmendInstrument);
+                bit(SessionKind.Operator),
+                withDone(input.bind(new AmendInstrumentDecoder()::wrap), amendments::onAmendInstrument));
         routeExtended(
                 AmendAccountDecoder.TEMPLATE_ID,
                 AmendAccountDecoder.unchangedEncodingOffset(),
@@ -354,11 +357,17 @@ final class Routes {
     }
 
     private void routeAccountTerms(AccountTerms terms) {
-        operator(
+        routeExtended(
                 SetFeeTierDecoder.TEMPLATE_ID,
+                SetFeeTierDecoder.spotMakerDiscountEncodingOffset(),
                 SetFeeTierDecoder.BLOCK_LENGTH,
-                new SetFeeTierDecoder()::wrap,
-                terms::onSetFeeTier);
+                bit(SessionKind.Operator),
+                withDone(input.bind(new SetFeeTierDecoder()::wrap), terms::onSetFeeTier));
+        operator(
+                SetPositionLimitDecoder.TEMPLATE_ID,
+                SetPositionLimitDecoder.BLOCK_LENGTH,
+                new SetPositionLimitDecoder()::wrap,
+                terms::onSetPositionLimit);
         operator(
                 SetAccountTierDecoder.TEMPLATE_ID,
                 SetAccountTierDecoder.BLOCK_LENGTH,

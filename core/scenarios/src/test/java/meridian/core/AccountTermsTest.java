@@ -1,8 +1,11 @@
 package meridian.core;
 
+import static meridian.core.fixture.Exchange.COIN;
 import static meridian.core.fixture.Exchange.DOLLARS;
+import static meridian.core.fixture.Exchange.MARK;
 import static meridian.core.fixture.Exchange.PERPETUAL;
 import static meridian.core.fixture.Exchange.SPOT;
+import static meridian.core.fixture.Exchange.USD;
 import static meridian.core.fixture.Sender.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +19,7 @@ import meridian.protocol.sbe.OpenSubAccountEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SetAccountTierEncoder;
 import meridian.protocol.sbe.SetFeeTierEncoder;
+import meridian.protocol.sbe.SetPositionLimitEncoder;
 import org.junit.jupiter.api.Test;
 
 class AccountTermsTest {
@@ -52,6 +56,58 @@ class AccountTermsTest {
         alice.on(PERPETUAL).sells(100).at(100);
         bob.on(PERPETUAL).buys(100).at(100);
         alice.hears("filled #1: 100 at 100 as Maker, 0 open, fee 1");
+    }
+
+    @Test
+    void aBookAndATierCanChargeFractionsOfABasisPoint() {
+        Exchange fine = Exchange.bitcoin(listing -> listing.makerFeeBps((short) -1)
+                .makerFeeDiscount((byte) 25)
+                .takerFeeBps((short) 6)
+                .takerFeeDiscount((byte) 50));
+        Trader maker = fine.trader(PERPETUAL, 100_000 * USD);
+        Trader taker = fine.trader(PERPETUAL, 100_000 * USD);
+        maker.sells(2 * COIN).at(MARK);
+
+        taker.buys(COIN).at(MARK);
+        fine.send
+                .write(new SetFeeTierEncoder()::wrapAndApplyHeader)
+                .tier((short) 1)
+                .perpetualTakerBps((short) 1)
+                .perpetualTakerDiscount((byte) 90);
+        fine.send.request(OPERATOR);
+        fine.send
+                .write(new SetAccountTierEncoder()::wrapAndApplyHeader)
+                .accountId(taker.account())
+                .tier((short) 1);
+        fine.send.request(OPERATOR);
+        taker.buys(COIN).at(MARK);
+
+        // Of 60,000 the taker pays 5.5 and then 0.1 basis points, and the maker gets 1.25 and then what the taker paid.
+        assertThat(taker.margin().equity()).isEqualTo(100_000 * USD - 33 * USD - 6 * USD / 10);
+        assertThat(maker.margin().equity()).isEqualTo(100_000 * USD + 75 * USD / 10 + 6 * USD / 10);
+    }
+
+    @Test
+    void aPositionLimitBindsOneAccountAndLetsItClose() {
+        Trader limited = alice.on(PERPETUAL);
+        Trader other = bob.on(PERPETUAL);
+        other.sells(100).at(100);
+        limit(limited, 30);
+
+        limited.buys(20).at(100);
+        limited.buys(11).at(100);
+        limited.isRefused(RejectReason.PositionLimit, 30, 31);
+
+        limit(limited, 0);
+        other.buys(50).at(99);
+        limited.sells(20).at(99);
+        assertThat(limited.size()).isZero();
+        limited.sells(1).at(99);
+        limited.isRefused(RejectReason.PositionLimit, 0, 1);
+
+        limit(limited, -1);
+        limited.buys(80).at(100);
+        assertThat(limited.size()).isEqualTo(80);
     }
 
     @Test
@@ -113,6 +169,15 @@ class AccountTermsTest {
         send.write(new SetAccountTierEncoder()::wrapAndApplyHeader)
                 .accountId(trader.account())
                 .tier((short) tier);
+        send.request(OPERATOR);
+        exchange.expectOperator("done");
+    }
+
+    private void limit(Trader trader, long quantity) {
+        send.write(new SetPositionLimitEncoder()::wrapAndApplyHeader)
+                .accountId(trader.account())
+                .instrumentId((short) PERPETUAL)
+                .maxQuantity(quantity);
         send.request(OPERATOR);
         exchange.expectOperator("done");
     }

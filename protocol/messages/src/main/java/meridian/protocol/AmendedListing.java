@@ -21,6 +21,8 @@ public final class AmendedListing {
                 .bandBps(amendment.bandBps())
                 .makerFeeBps(amendment.makerFeeBps())
                 .takerFeeBps(amendment.takerFeeBps())
+                .makerFeeDiscount(amendment.makerFeeDiscount())
+                .takerFeeDiscount(amendment.takerFeeDiscount())
                 .initialMarginBps(amendment.initialMarginBps())
                 .maintenanceMarginBps(amendment.maintenanceMarginBps())
                 .liquidationFeeBps(amendment.liquidationFeeBps())

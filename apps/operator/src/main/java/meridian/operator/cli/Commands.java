@@ -122,6 +122,7 @@ public final class Commands {
                             AccountTermsCommands.ShowFeeTiers.class,
                             AccountTermsCommands.SetFeeTier.class,
                             AccountTermsCommands.SetAccountTier.class,
+                            AccountTermsCommands.SetPositionLimit.class,
                             IndexFeedCommand.class)),
             new Group(
                     "Upgrade",

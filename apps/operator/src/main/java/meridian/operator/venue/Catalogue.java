@@ -90,4 +90,13 @@ public record Catalogue(ReferenceData reference) {
         return new OperatorException(
                 "no " + kind + " '" + name + "' is listed; there are: " + String.join(", ", known));
     }
+
+    /** A quantity that may be 0. */
+    public static long limit(Instrument book, String text) {
+        long quantity = ListingTerms.parse("the limit", text, book.quantityDecimals());
+        if (quantity < 0) {
+            throw new OperatorException("the limit cannot be negative");
+        }
+        return quantity;
+    }
 }

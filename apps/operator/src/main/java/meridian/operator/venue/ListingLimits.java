@@ -1,8 +1,10 @@
 package meridian.operator.venue;
 
+import java.util.function.LongFunction;
 import meridian.client.Decimals;
 import meridian.client.query.ReferenceData.Asset;
 import meridian.operator.OperatorException;
+import meridian.protocol.FeeRates;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.ListInstrumentEncoder;
@@ -62,8 +64,14 @@ public final class ListingLimits {
         checkMaxQuantity(listing.maxQuantity(), listing.lotSize(), listing.maxPrice(), units);
         within("--min-notional", listing.minNotional(), 0, listing.maxNotional(), units.quoteDecimals());
         within("--band-bps", listing.bandBps(), 1, 9_000, 0);
-        within("--taker-fee-bps", listing.takerFeeBps(), 0, 1_000, 0);
-        within("--maker-fee-bps", listing.makerFeeBps(), -listing.takerFeeBps(), listing.takerFeeBps(), 0);
+        int takerRate = FeeRates.of(listing.takerFeeBps(), listing.takerFeeDiscount());
+        within("--taker-fee-bps", takerRate, 0, 100_000, FeeText::format);
+        within(
+                "--maker-fee-bps",
+                FeeRates.of(listing.makerFeeBps(), listing.makerFeeDiscount()),
+                -takerRate,
+                takerRate,
+                FeeText::format);
         if (listing.kind() == InstrumentKind.Perpetual) {
             checkPerpetual(listing, units);
         }
@@ -74,7 +82,7 @@ public final class ListingLimits {
         within("--maintenance-margin-bps", listing.maintenanceMarginBps(), 10, 5_000, 0);
         require(
                 listing.maintenanceMarginBps() >= 4 * listing.takerFeeBps(),
-                "--maintenance-margin-bps must be at least four times --taker-fee-bps");
+                "--maintenance-margin-bps must be at least four times --taker-fee-bps, with that rounded up to a whole number");
         within("--initial-margin-bps", listing.initialMarginBps(), listing.maintenanceMarginBps() + 1, 10_000, 0);
         within("--liquidation-fee-bps", listing.liquidationFeeBps(), 0, 1_000, 0);
         within("--funding-interval-s", listing.fundingIntervalSeconds(), 1, 28_800, 0);
@@ -101,14 +109,14 @@ public final class ListingLimits {
     }
 
     private static void within(String term, long value, long least, long most, int decimals) {
+        within(term, value, least, most, units -> Decimals.format(units, decimals));
+    }
+
+    private static void within(String term, long value, long least, long most, LongFunction<String> text) {
         require(
                 least <= value && value <= most,
                 "%s is %s, and with the other terms as they are it must be from %s to %s"
-                        .formatted(
-                                term,
-                                Decimals.format(value, decimals),
-                                Decimals.format(least, decimals),
-                                Decimals.format(most, decimals)));
+                        .formatted(term, text.apply(value), text.apply(least), text.apply(most)));
     }
 
     private static void require(boolean condition, String problem) {

@@ -5,6 +5,7 @@ import static meridian.operator.venue.ListingLimits.MAX_UNITS;
 import meridian.client.Decimals;
 import meridian.client.query.ReferenceData.Asset;
 import meridian.operator.OperatorException;
+import meridian.protocol.FeeRates;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.ListInstrumentEncoder;
 import picocli.CommandLine.Option;
@@ -63,10 +64,10 @@ public final class ListingTerms {
     Short indexStepBps;
 
     @Option(names = "--maker-fee-bps", description = "Negative for a rebate. Default: ${DEFAULT-VALUE}.")
-    short makerFeeBps = 1;
+    String makerFeeBps = "1";
 
-    @Option(names = "--taker-fee-bps", description = "Default: ${DEFAULT-VALUE}.")
-    short takerFeeBps = 5;
+    @Option(names = "--taker-fee-bps", description = "Both fees can have two decimals. Default: ${DEFAULT-VALUE}.")
+    String takerFeeBps = "5";
 
     @Option(names = "--initial-margin-bps", description = "Perpetuals. Default: ${DEFAULT-VALUE}.")
     short initialMarginBps = 1_000;
@@ -138,6 +139,8 @@ public final class ListingTerms {
                         base == null ? Math.min(openInterest / LONGS_IN_OPEN_INTEREST, mostAllowed) : mostAllowed,
                         lotSize)
                 : positive("--max-quantity", maxQuantity, units.quantityDecimals());
+        int makerRate = FeeText.parse("--maker-fee-bps", makerFeeBps);
+        int takerRate = FeeText.parse("--taker-fee-bps", takerFeeBps);
         listing.instrumentId((short) instrumentId)
                 .kind(base == null ? InstrumentKind.Perpetual : InstrumentKind.Spot)
                 .symbol(symbol)
@@ -154,8 +157,10 @@ public final class ListingTerms {
                 .maxNotional(ListingLimits.MAX_NOTIONAL)
                 .referencePrice(reference)
                 .bandBps(bandBps)
-                .makerFeeBps(makerFeeBps)
-                .takerFeeBps(takerFeeBps)
+                .makerFeeBps(FeeRates.bps(makerRate))
+                .makerFeeDiscount(FeeRates.discount(makerRate))
+                .takerFeeBps(FeeRates.bps(takerRate))
+                .takerFeeDiscount(FeeRates.discount(takerRate))
                 .indexStepBps(
                         indexStepBps != null
                                 ? indexStepBps

@@ -8,6 +8,7 @@ import meridian.client.Decimals;
 import meridian.client.query.ReferenceData;
 import meridian.operator.OperatorException;
 import meridian.protocol.AmendedListing;
+import meridian.protocol.FeeRates;
 import meridian.protocol.sbe.AmendInstrumentDecoder;
 import meridian.protocol.sbe.AmendInstrumentEncoder;
 import meridian.protocol.sbe.InstrumentKind;
@@ -44,13 +45,13 @@ public final class NewTerms {
     private Short bandBps;
 
     @Option(names = "--maker-fee-bps", paramLabel = "N", description = "Negative for a rebate.")
-    private Short makerFeeBps;
+    private String makerFeeBps;
 
     @Option(
             names = "--taker-fee-bps",
             paramLabel = "N",
-            description = "No order that rests now will pay more than the old one.")
-    private Short takerFeeBps;
+            description = "No order that rests now will pay more than the old one, rounded up to a whole number.")
+    private String takerFeeBps;
 
     @Option(names = "--index-step-bps", paramLabel = "N", description = "How far one price can move the index.")
     private Short indexStepBps;
@@ -98,6 +99,8 @@ public final class NewTerms {
                 NewLimits.valueOr(roundUp(book.maxPrice(), tickSize), "--max-price", maxPrice, units.priceDecimals());
         long fitting = units.quantityWorth(ListingLimits.MAX_NOTIONAL, highest, book.maxQuantity());
         ListingLimits.checkMaxPrice(highest, book.maxPrice(), tickSize, units);
+        int makerRate = FeeText.parseOr(book.makerFeeRate(), "--maker-fee-bps", makerFeeBps);
+        int takerRate = FeeText.parseOr(book.takerFeeRate(), "--taker-fee-bps", takerFeeBps);
         amendment
                 .tickSize(tickSize)
                 .lotSize(lotSize)
@@ -109,8 +112,10 @@ public final class NewTerms {
                                 : ListingTerms.parse("--min-notional", minNotional, quote.decimals()))
                 .maxNotional(NewLimits.valueOr(book.maxNotional(), "--max-notional", maxNotional, quote.decimals()))
                 .bandBps(requireNonNullElse(bandBps, (short) book.bandBps()))
-                .makerFeeBps(requireNonNullElse(makerFeeBps, (short) book.makerFeeBps()))
-                .takerFeeBps(requireNonNullElse(takerFeeBps, (short) book.takerFeeBps()))
+                .makerFeeBps(FeeRates.bps(makerRate))
+                .makerFeeDiscount(FeeRates.discount(makerRate))
+                .takerFeeBps(FeeRates.bps(takerRate))
+                .takerFeeDiscount(FeeRates.discount(takerRate))
                 .indexStepBps(requireNonNullElse(indexStepBps, (short) book.indexStepBps()))
                 .indexTimeoutMillis(requireNonNullElse(indexTimeoutMillis, book.indexTimeoutMillis()));
         if (book.kind() == InstrumentKind.Perpetual) {

@@ -15,7 +15,7 @@ class WholeNumbersTest {
             open-account 5 --max-open-orders 2.500                          | without a point or separators
             open-account 5 --max-open-orders 2.000                          | without a point or separators
             open-session 5 --burst 1,000                                    | without a point or separators
-            list-instrument A --price 1 --tick 1 --lot 1 --taker-fee-bps 2.5 | without a point or separators
+            list-instrument A --price 1 --tick 1 --lot 1 --band-bps 2.5     | without a point or separators
             list-instrument A --price 1 --tick 1 --lot 1 --band-bps 65537   | too large
             open-account 4294967301                                         | too large
             """)

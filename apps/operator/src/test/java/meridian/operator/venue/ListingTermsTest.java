@@ -128,8 +128,8 @@ class ListingTermsTest {
                 Map.entry("--min-notional", "-1 0 10 1e11 2e11"),
                 Map.entry("--band-bps", "0 1 9000 9001"),
                 Map.entry("--index-step-bps", "0 1 10000 10001"),
-                Map.entry("--maker-fee-bps", "-6 -5 0 5 6"),
-                Map.entry("--taker-fee-bps", "-1 1 125 126 1000 1001"),
+                Map.entry("--maker-fee-bps", "-6 -5.01 -5 -0.5 0 4.99 5 5.01 6"),
+                Map.entry("--taker-fee-bps", "-1 -0.01 0.99 1 5.5 125 125.01 126 1000 1001"),
                 Map.entry("--initial-margin-bps", "500 501 10000 10001"),
                 Map.entry("--maintenance-margin-bps", "9 19 20 999 1000 5001"),
                 Map.entry("--liquidation-fee-bps", "-1 0 1000 1001"),
@@ -231,6 +231,8 @@ class ListingTermsTest {
                 0,
                 List.of(),
                 0,
+                0,
+                0,
                 0);
     }
 
@@ -249,7 +251,7 @@ class ListingTermsTest {
 
     private Core newVenue() {
         core = new Core(OutputHandler.NOBODY);
-        blank(new GenesisEncoder()).rules((short) 1);
+        blank(new GenesisEncoder()).clusterVersion((short) 6).rules((short) 1);
         send(RecordKind.SERVICE, GenesisEncoder.BLOCK_LENGTH);
         for (Asset asset : List.of(USD, BTC, YEN)) {
             blank(new ListAssetEncoder())

@@ -41,6 +41,7 @@ public record AccountStatement(
      * What the account has chosen for a perpetual, or with the instrument 0 for all others. The amounts are 0 unless it is isolated.
      *
      * @param hundredths 0 for the most that the book allows
+     * @param positionLimit which an operator has set, or -1
      */
     public record Leverage(
             int instrumentId,
@@ -49,13 +50,14 @@ public record AccountStatement(
             long margin,
             long equity,
             long initialMargin,
-            long maintenanceMargin) {}
+            long maintenanceMargin,
+            long positionLimit) {}
 
     /** What holds for that perpetual, whether or not the account has chosen anything for it. */
     public Leverage leverageOn(int instrumentId) {
         return chosenFor(instrumentId)
                 .orElseGet(() -> new Leverage(
-                        instrumentId, chosenFor(0).map(Leverage::mode).orElse(MarginMode.Cross), 0, 0, 0, 0, 0));
+                        instrumentId, chosenFor(0).map(Leverage::mode).orElse(MarginMode.Cross), 0, 0, 0, 0, 0, -1));
     }
 
     private Optional<Leverage> chosenFor(int instrumentId) {
@@ -113,6 +115,7 @@ public record AccountStatement(
                 report.margin(),
                 report.equity(),
                 report.initialMargin(),
-                report.maintenanceMargin());
+                report.maintenanceMargin(),
+                report.positionLimit());
     }
 }

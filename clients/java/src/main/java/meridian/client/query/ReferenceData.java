@@ -3,6 +3,7 @@ package meridian.client.query;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import meridian.protocol.FeeRates;
 import meridian.protocol.sbe.AmendInstrumentEncoder;
 import meridian.protocol.sbe.AssetReportDecoder;
 import meridian.protocol.sbe.Flag;
@@ -33,6 +34,7 @@ public record ReferenceData(
      * @param referencePrice the present centre of the price band, not the listing's
      * @param fundingIndex in millionths of a price unit
      * @param staleIndex the index is not trusted: it is too old, or a price is suspect
+     * @param makerFeeRate in millionths. {@code makerFeeBps} is this rounded up to whole basis points, and likewise for takers
      */
     public record Instrument(
             int id,
@@ -70,7 +72,9 @@ public record ReferenceData(
             long openInterest,
             List<Feed> feeds,
             int quorum,
-            int amendments) {
+            int amendments,
+            int makerFeeRate,
+            int takerFeeRate) {
         /** Without one, a perpetual takes only closing orders. */
         public boolean hasQuorum() {
             return feeds.stream().filter(Feed::fresh).count() >= quorum;
@@ -90,6 +94,8 @@ public record ReferenceData(
                     .bandBps((short) bandBps)
                     .makerFeeBps((short) makerFeeBps)
                     .takerFeeBps((short) takerFeeBps)
+                    .makerFeeDiscount(FeeRates.discount(makerFeeRate))
+                    .takerFeeDiscount(FeeRates.discount(takerFeeRate))
                     .initialMarginBps((short) initialMarginBps)
                     .maintenanceMarginBps((short) maintenanceMarginBps)
                     .liquidationFeeBps((short) liquidationFeeBps)
@@ -138,7 +144,9 @@ public record ReferenceData(
                     report.openInterest(),
                     Feed.allOf(report),
                     report.quorum(),
-                    Math.max(0, report.amendments()));
+                    Math.max(0, report.amendments()),
+                    FeeRates.reported(report.makerFeeBps(), report.makerFeeDiscount()),
+                    FeeRates.reported(report.takerFeeBps(), report.takerFeeDiscount()));
         }
     }
 

@@ -18,6 +18,7 @@ import meridian.core.view.NodeView;
 import meridian.core.view.OwnOrderView;
 import meridian.core.view.PositionView;
 import meridian.core.view.SessionView;
+import meridian.protocol.FeeRates;
 import meridian.protocol.QueryLimits;
 import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.AccountReportEncoder;
@@ -243,6 +244,7 @@ record Reports(Core core, Packets answer) {
                 .instrumentId((short) choice.instrumentId())
                 .marginMode(choice.isolated() ? MarginMode.Isolated : MarginMode.Cross)
                 .leverage(choice.leverage())
+                .positionLimit(choice.positionLimit())
                 .margin(choice.margin())
                 .equity(choice.pool().equity())
                 .initialMargin(choice.pool().initial())
@@ -258,10 +260,14 @@ record Reports(Core core, Packets answer) {
         if (tier != null) {
             answer.add(new FeeTierReportEncoder())
                     .tier((short) number)
-                    .spotMakerBps((short) tier.spotMakerBps())
-                    .spotTakerBps((short) tier.spotTakerBps())
-                    .perpetualMakerBps((short) tier.perpetualMakerBps())
-                    .perpetualTakerBps((short) tier.perpetualTakerBps());
+                    .spotMakerBps(FeeRates.bps(tier.spotMakerRate()))
+                    .spotMakerDiscount(FeeRates.discount(tier.spotMakerRate()))
+                    .spotTakerBps(FeeRates.bps(tier.spotTakerRate()))
+                    .spotTakerDiscount(FeeRates.discount(tier.spotTakerRate()))
+                    .perpetualMakerBps(FeeRates.bps(tier.perpetualMakerRate()))
+                    .perpetualMakerDiscount(FeeRates.discount(tier.perpetualMakerRate()))
+                    .perpetualTakerBps(FeeRates.bps(tier.perpetualTakerRate()))
+                    .perpetualTakerDiscount(FeeRates.discount(tier.perpetualTakerRate()));
         }
     }
 
@@ -297,6 +303,8 @@ record Reports(Core core, Packets answer) {
                 .bandBps((short) listing.bandBps())
                 .makerFeeBps((short) listing.makerFeeBps())
                 .takerFeeBps((short) listing.takerFeeBps())
+                .makerFeeDiscount((byte) listing.makerFeeDiscount())
+                .takerFeeDiscount((byte) listing.takerFeeDiscount())
                 .initialMarginBps((short) listing.initialMarginBps())
                 .maintenanceMarginBps((short) listing.maintenanceMarginBps())
                 .liquidationFeeBps((short) listing.liquidationFeeBps())

@@ -30,8 +30,9 @@ public final class Amendments {
     /** Returns null if it was carried out. */
     public RejectReason onAmendInstrument(AmendInstrumentDecoder request) {
         Instrument book = state.instruments.find(request.instrumentId());
+        int needed = (request.makerFeeDiscount() | request.takerFeeDiscount()) == 0 ? 4 : 6;
         RejectReason refusal =
-                state.version.finalised() < 4 ? RejectReason.FeatureNotActive : Markets.checkStillListed(book);
+                state.version.finalised() < needed ? RejectReason.FeatureNotActive : Markets.checkStillListed(book);
         if (refusal != null) {
             return refusal;
         }

@@ -6,6 +6,7 @@ import static meridian.core.state.Arithmetic.BPS;
 import java.math.BigInteger;
 import meridian.core.state.Arithmetic;
 import meridian.core.state.Assets;
+import meridian.protocol.FeeRates;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 
@@ -14,7 +15,7 @@ record ListingLimits(ListInstrumentDecoder listing, Assets assets) {
     /** How much finer than an atom a tick times a lot may be, and how much coarser than one a quantity. */
     private static final int SPARE_DECIMALS = 6;
 
-    private static final long MAX_AMOUNT = 1_000_000_000_000L;
+    static final long MAX_AMOUNT = 1_000_000_000_000L;
     private static final long MAX_OPEN_INTEREST = 1_000 * MAX_AMOUNT;
     private static final long MAX_VALUE = 100_000_000_000_000_000L;
     private static final int MAX_BAND_BPS = 9_000;
@@ -71,7 +72,15 @@ record ListingLimits(ListInstrumentDecoder listing, Assets assets) {
                 && within(listing.referencePrice(), listing.tickSize(), listing.maxPrice())
                 && within(listing.bandBps(), 1, MAX_BAND_BPS)
                 && within(listing.indexStepBps(), 1, BPS)
-                && within(listing.takerFeeBps(), Math.abs(listing.makerFeeBps()), MAX_FEE_BPS);
+                && hasSoundFees();
+    }
+
+    private boolean hasSoundFees() {
+        int makerRate = FeeRates.of(listing.makerFeeBps(), listing.makerFeeDiscount());
+        int takerRate = FeeRates.of(listing.takerFeeBps(), listing.takerFeeDiscount());
+        return FeeRates.isDiscount(listing.makerFeeDiscount())
+                && FeeRates.isDiscount(listing.takerFeeDiscount())
+                && within(takerRate, Math.abs(makerRate), FeeRates.of(MAX_FEE_BPS, 0));
     }
 
     private boolean isSoundSpot() {

@@ -78,6 +78,9 @@ public final class Markets {
     }
 
     public RejectReason onListInstrument(ListInstrumentDecoder listing) {
+        if ((listing.makerFeeDiscount() | listing.takerFeeDiscount()) != 0 && state.version.finalised() < 6) {
+            return RejectReason.FeatureNotActive;
+        }
         if (venue.isAccessUnconfirmed()) {
             return RejectReason.AccessUnconfirmed;
         }

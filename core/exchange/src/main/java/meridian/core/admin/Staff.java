@@ -42,6 +42,7 @@ import meridian.protocol.sbe.SetFeeTierDecoder;
 import meridian.protocol.sbe.SetFeedsDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
+import meridian.protocol.sbe.SetPositionLimitDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetRolesDecoder;
 import meridian.protocol.sbe.SetSenderCompIdDecoder;
@@ -126,7 +127,9 @@ public final class Staff {
                 change.sessionId() == sender ? ANY_ROLE : ifForAMember(MEMBERS.bit);
             case DisableSessionDecoder.TEMPLATE_ID ->
                 ifForAMember(revivesAKey() ? MEMBERS.bit : MEMBERS.bit | SUPERVISION.bit);
-            case BlockAccountDecoder.TEMPLATE_ID, FreezeWithdrawalsDecoder.TEMPLATE_ID -> SUPERVISION.bit;
+            case BlockAccountDecoder.TEMPLATE_ID,
+                    SetPositionLimitDecoder.TEMPLATE_ID,
+                    FreezeWithdrawalsDecoder.TEMPLATE_ID -> SUPERVISION.bit;
             case ActivateDecoder.TEMPLATE_ID,
                     SetVersionDecoder.TEMPLATE_ID,
                     PrepareRollbackDecoder.TEMPLATE_ID,

@@ -5,6 +5,7 @@ import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
 import meridian.core.store.Store;
 import meridian.core.view.FeeTierView;
+import meridian.protocol.FeeRates;
 import meridian.protocol.sbe.SetFeeTierDecoder;
 
 /** The most that an account in each tier pays. Its rows are the tiers' numbers, and tier 0 has none. */
@@ -13,10 +14,10 @@ public final class FeeTiers extends DenseTable {
 
     private static final Layout LAYOUT = new Layout("feeTier", 4);
     private static final Column DEFINED = LAYOUT.unsigned("defined", Layout.FLAG_BITS);
-    private static final Column SPOT_MAKER = LAYOUT.signed("spotMakerBps", Short.SIZE);
-    private static final Column SPOT_TAKER = LAYOUT.signed("spotTakerBps", Short.SIZE);
-    private static final Column PERPETUAL_MAKER = LAYOUT.signed("perpetualMakerBps", Short.SIZE);
-    private static final Column PERPETUAL_TAKER = LAYOUT.signed("perpetualTakerBps", Short.SIZE);
+    private static final Rate SPOT_MAKER = Rate.named("spotMaker");
+    private static final Rate SPOT_TAKER = Rate.named("spotTaker");
+    private static final Rate PERPETUAL_MAKER = Rate.named("perpetualMaker");
+    private static final Rate PERPETUAL_TAKER = Rate.named("perpetualTaker");
 
     FeeTiers(Store store) {
         super(store, LAYOUT);
@@ -25,28 +26,25 @@ public final class FeeTiers extends DenseTable {
     public void define(SetFeeTierDecoder request) {
         int row = insert(request.tier());
         set(row, DEFINED, true);
-        set(row, SPOT_MAKER, request.spotMakerBps());
-        set(row, SPOT_TAKER, request.spotTakerBps());
-        set(row, PERPETUAL_MAKER, request.perpetualMakerBps());
-        set(row, PERPETUAL_TAKER, request.perpetualTakerBps());
+        setRate(row, SPOT_MAKER, request.spotMakerBps(), request.spotMakerDiscount());
+        setRate(row, SPOT_TAKER, request.spotTakerBps(), request.spotTakerDiscount());
+        setRate(row, PERPETUAL_MAKER, request.perpetualMakerBps(), request.perpetualMakerDiscount());
+        setRate(row, PERPETUAL_TAKER, request.perpetualTakerBps(), request.perpetualTakerDiscount());
     }
 
-    public int makerBps(Account account, Instrument book) {
+    /** In millionths, as are all {@link FeeRates}. */
+    public int makerRate(Account account, Instrument book) {
         int tier = account.feeTier();
         return tier == 0
-                ? book.makerFeeBps()
-                : Math.min(
-                        book.makerFeeBps(),
-                        getInt(checkUnlessTrusting(tier), book.isPerpetual() ? PERPETUAL_MAKER : SPOT_MAKER));
+                ? book.makerFeeRate()
+                : Math.min(book.makerFeeRate(), rate(tier, book.isPerpetual() ? PERPETUAL_MAKER : SPOT_MAKER));
     }
 
-    public int takerBps(Account account, Instrument book) {
+    public int takerRate(Account account, Instrument book) {
         int tier = account.feeTier();
         return tier == 0
-                ? book.takerFeeBps()
-                : Math.min(
-                        book.takerFeeBps(),
-                        getInt(checkUnlessTrusting(tier), book.isPerpetual() ? PERPETUAL_TAKER : SPOT_TAKER));
+                ? book.takerFeeRate()
+                : Math.min(book.takerFeeRate(), rate(tier, book.isPerpetual() ? PERPETUAL_TAKER : SPOT_TAKER));
     }
 
     /** Null unless it is defined. */
@@ -54,10 +52,27 @@ public final class FeeTiers extends DenseTable {
         return exists(tier)
                 ? new FeeTierView(
                         tier,
-                        getInt(tier, SPOT_MAKER),
-                        getInt(tier, SPOT_TAKER),
-                        getInt(tier, PERPETUAL_MAKER),
-                        getInt(tier, PERPETUAL_TAKER))
+                        rate(tier, SPOT_MAKER),
+                        rate(tier, SPOT_TAKER),
+                        rate(tier, PERPETUAL_MAKER),
+                        rate(tier, PERPETUAL_TAKER))
                 : null;
+    }
+
+    private int rate(int tier, Rate rate) {
+        return FeeRates.of(getInt(checkUnlessTrusting(tier), rate.bps), getInt(tier, rate.discount));
+    }
+
+    private void setRate(int tier, Rate rate, int bps, int discount) {
+        set(tier, rate.bps, bps);
+        set(tier, rate.discount, discount);
+    }
+
+    private record Rate(Column bps, Column discount) {
+        static Rate named(String name) {
+            return new Rate(
+                    LAYOUT.signed(name + "Bps", Short.SIZE),
+                    LAYOUT.unsigned(name + "Discount", Instruments.FEE_DISCOUNT_BITS));
+        }
     }
 }

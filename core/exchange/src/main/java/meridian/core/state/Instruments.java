@@ -26,6 +26,8 @@ public final class Instruments extends DenseTable {
     /** A difference of two fees. */
     static final int FEE_RISE_BITS = 11;
 
+    static final int FEE_DISCOUNT_BITS = 7;
+
     static final Layout LAYOUT = new Layout("instrument", WIDTH).reserve(2, 3, 4);
 
     // The listing, as it was last amended.
@@ -47,6 +49,8 @@ public final class Instruments extends DenseTable {
     static final Column BAND_BPS = LAYOUT.signed("bandBps", Short.SIZE);
     static final Column MAKER_FEE_BPS = LAYOUT.signed("makerFeeBps", Short.SIZE);
     static final Column TAKER_FEE_BPS = LAYOUT.signed("takerFeeBps", Short.SIZE);
+    static final Column MAKER_FEE_DISCOUNT = LAYOUT.unsigned("makerFeeDiscount", FEE_DISCOUNT_BITS);
+    static final Column TAKER_FEE_DISCOUNT = LAYOUT.unsigned("takerFeeDiscount", FEE_DISCOUNT_BITS);
     static final Column INITIAL_MARGIN_BPS = LAYOUT.signed("initialMarginBps", Short.SIZE);
     static final Column MAINTENANCE_MARGIN_BPS = LAYOUT.signed("maintenanceMarginBps", Short.SIZE);
     static final Column LIQUIDATION_FEE_BPS = LAYOUT.signed("liquidationFeeBps", Short.SIZE);
@@ -215,6 +219,8 @@ public final class Instruments extends DenseTable {
         set(id, BAND_BPS, listing.bandBps());
         set(id, MAKER_FEE_BPS, listing.makerFeeBps());
         set(id, TAKER_FEE_BPS, listing.takerFeeBps());
+        set(id, MAKER_FEE_DISCOUNT, listing.makerFeeDiscount());
+        set(id, TAKER_FEE_DISCOUNT, listing.takerFeeDiscount());
         set(id, INITIAL_MARGIN_BPS, listing.initialMarginBps());
         set(id, MAINTENANCE_MARGIN_BPS, listing.maintenanceMarginBps());
         set(id, LIQUIDATION_FEE_BPS, listing.liquidationFeeBps());

@@ -21,6 +21,8 @@ public final class MarginChoices extends KeyedTable {
     /** A leverage of 1. */
     public static final int LOWEST_LEVERAGE = 100;
 
+    public static final long NO_LIMIT = -1;
+
     /** With its entry in the index, and what a risk replica keeps of its pool. */
     static final long BYTES = 160;
 
@@ -32,12 +34,17 @@ public final class MarginChoices extends KeyedTable {
     private static final Column MADE = LAYOUT.unsigned("made", Layout.FLAG_BITS);
     private static final Column ISOLATED = LAYOUT.unsigned("isolated", Layout.FLAG_BITS);
     private static final Column LEVERAGE = LAYOUT.unsigned("leverage", 20);
+    /** One more than the position limit. */
+    private static final Column BARRED_FROM = LAYOUT.unsigned("barredFrom", Layout.AMOUNT_BITS);
+
     private static final Column STALLS = LAYOUT.unsigned("stalls", 3);
     private static final Column LIQUIDATIONS = LAYOUT.unsigned("liquidationCount", Integer.SIZE);
     /** Among the {@link StirredPools}, from 1. */
-    static final Column PLACE = LAYOUT.derived("place", Layout.ROW_BITS);
+    static final Column PLACE = LAYOUT.derived("place", 24);
 
-    private static final Column ALL_ORDERS = LAYOUT.derived("allOrders", Layout.ID_BITS);
+    /** The row for book 0 is no pool, and so is never stirred. */
+    private static final Column ALL_ORDERS = PLACE;
+
     private static final Column ALL_MARGINS = LAYOUT.derived("allMargins", Long.SIZE);
 
     public final StirredPools stirred = new StirredPools(this);
@@ -127,6 +134,21 @@ public final class MarginChoices extends KeyedTable {
 
     public void setLeverage(int row, int leverage) {
         set(row, LEVERAGE, leverage);
+    }
+
+    /** What an operator has set for this account and book, or {@link #NO_LIMIT}. */
+    public long positionLimit(int row) {
+        return get(row, BARRED_FROM) - 1;
+    }
+
+    public void setPositionLimit(int row, long limit) {
+        set(row, BARRED_FROM, limit + 1);
+    }
+
+    /** The most to which an order may take the account's position and orders on one side. */
+    public long mostExposure(Account account, Instrument perpetual) {
+        long limit = account.choosesMargin() ? positionLimit(rowOf(account.id(), perpetual.id())) : NO_LIMIT;
+        return limit == NO_LIMIT ? perpetual.maxQuantity() : Math.min(limit, perpetual.maxQuantity());
     }
 
     /** The part of the balance that an isolated pool has. */

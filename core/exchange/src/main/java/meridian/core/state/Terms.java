@@ -5,6 +5,7 @@ import static meridian.core.state.Instruments.*;
 import java.math.BigInteger;
 import meridian.core.store.Cursor;
 import meridian.core.view.Listing;
+import meridian.protocol.FeeRates;
 import meridian.protocol.sbe.InstrumentKind;
 
 /** What an {@link Instrument} was listed or last amended with, and the arithmetic that follows from that. */
@@ -30,13 +31,14 @@ public abstract class Terms extends Cursor {
     private int baseAtoms;
     private short baseAsset;
     private short quoteAsset;
-    private short makerFeeBps;
+    private int makerFeeRate;
     private short takerFeeBps;
     private short listedTakerFeeBps;
     private short initialMarginBps;
     private short maintenanceMarginBps;
     private short slack;
     private byte perpetual;
+    private byte takerFeeDiscount;
 
     Terms(Instruments table, int id) {
         super(table, Instruments.WIDTH);
@@ -58,7 +60,8 @@ public abstract class Terms extends Cursor {
         baseAtoms = getInt(BASE_ATOMS);
         baseAsset = (short) get(BASE_ASSET);
         quoteAsset = (short) get(QUOTE_ASSET);
-        makerFeeBps = (short) get(MAKER_FEE_BPS);
+        makerFeeRate = FeeRates.of(getInt(MAKER_FEE_BPS), getInt(Instruments.MAKER_FEE_DISCOUNT));
+        takerFeeDiscount = (byte) get(Instruments.TAKER_FEE_DISCOUNT);
         takerFeeBps = (short) get(TAKER_FEE_BPS);
         listedTakerFeeBps = (short) (takerFeeBps - get(Instruments.FEE_RISE));
         initialMarginBps = (short) get(INITIAL_MARGIN_BPS);
@@ -70,7 +73,13 @@ public abstract class Terms extends Cursor {
     final long sumOfTerms() {
         long amounts = multiplier + tierQuantity + tickSize + lotSize + finestLot + baseAtoms;
         long limits = maxPrice + maxQuantity + minNotional + maxNotional + maxOpenInterest;
-        int rates = makerFeeBps + takerFeeBps + listedTakerFeeBps + initialMarginBps + maintenanceMarginBps + slack;
+        int rates = makerFeeRate
+                + takerFeeDiscount
+                + takerFeeBps
+                + listedTakerFeeBps
+                + initialMarginBps
+                + maintenanceMarginBps
+                + slack;
         return amounts + limits + rates + baseAsset + quoteAsset + perpetual;
     }
 
@@ -136,10 +145,16 @@ public abstract class Terms extends Cursor {
         return (int) get(BAND_BPS);
     }
 
-    public int makerFeeBps() {
-        return makerFeeBps;
+    /** In millionths. */
+    public int makerFeeRate() {
+        return makerFeeRate;
     }
 
+    public int takerFeeRate() {
+        return FeeRates.of(takerFeeBps, takerFeeDiscount);
+    }
+
+    /** The taker's rate rounded up, which is what orders hold money for. */
     public int takerFeeBps() {
         return takerFeeBps;
     }
@@ -254,8 +269,10 @@ public abstract class Terms extends Cursor {
                 maxNotional(),
                 get(LISTING_PRICE),
                 bandBps(),
-                makerFeeBps(),
+                FeeRates.bps(makerFeeRate),
                 takerFeeBps(),
+                FeeRates.discount(makerFeeRate),
+                takerFeeDiscount,
                 initialMarginBps(),
                 maintenanceMarginBps(),
                 liquidationFeeBps(),

@@ -234,8 +234,9 @@ final class Risk {
             return RejectReason.NoRiskReplica;
         }
         long exposure = ticket.position.exposure(ticket.side()) + quantity;
-        if (exposure > perpetual.maxQuantity()) {
-            return breach.of(RejectReason.PositionLimit, perpetual.maxQuantity(), exposure);
+        long most = choices.mostExposure(ticket.account, perpetual);
+        if (exposure > most) {
+            return breach.of(RejectReason.PositionLimit, most, exposure);
         }
         if (perpetual.openInterest() + quantity > perpetual.maxOpenInterest()
                 && ticket.side().crosses(price)) {

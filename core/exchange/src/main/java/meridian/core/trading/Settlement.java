@@ -14,6 +14,7 @@ import meridian.core.state.Ticket;
 import meridian.core.wire.ClearingReports;
 import meridian.core.wire.Output;
 import meridian.core.wire.Responses;
+import meridian.protocol.FeeRates;
 import meridian.protocol.ImposedOrders;
 import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.Liquidity;
@@ -62,21 +63,25 @@ final class Settlement {
     /** Settles both sides. Neither pays more than it holds for, and the venue's own orders pay nothing. */
     void settleTrade(Ticket maker, Ticket taker) {
         Instrument instrument = maker.instrument();
-        int takerBps = taker.order.isImposed()
+        int takerRate = taker.order.isImposed()
                 ? 0
-                : Math.min(state.feeTiers.takerBps(taker.account, instrument), taker.order.heldFeeBps(instrument));
-        int makerBps = Math.min(state.feeTiers.makerBps(maker.account, instrument), maker.order.heldFeeBps(instrument));
+                : Math.min(state.feeTiers.takerRate(taker.account, instrument), heldRate(taker));
+        int makerRate = Math.min(state.feeTiers.makerRate(maker.account, instrument), heldRate(maker));
         // A rebate comes out of the taker's fee.
-        settle(maker, Liquidity.Maker, Math.max(-takerBps, makerBps));
+        settle(maker, Liquidity.Maker, Math.max(-takerRate, makerRate));
         if (taker.order.isImposed()) {
             settleLiquidated(taker, Liquidity.Liquidation);
         } else {
-            settle(taker, Liquidity.Taker, takerBps);
+            settle(taker, Liquidity.Taker, takerRate);
         }
     }
 
-    private void settle(Ticket ticket, Liquidity liquidity, int feeBps) {
-        fill(ticket, liquidity, feeBps);
+    private static int heldRate(Ticket ticket) {
+        return FeeRates.of(ticket.order.heldFeeBps(ticket.instrument()), 0);
+    }
+
+    private void settle(Ticket ticket, Liquidity liquidity, int feeRate) {
+        fill(ticket, liquidity, feeRate);
         Instrument instrument = ticket.instrument();
         boolean baseIsMargin = instrument.baseAsset() == Assets.MARGIN_ASSET;
         boolean mayBeShort = amounts.balance < 0 || ticket.account.choosesMargin();
@@ -105,9 +110,9 @@ final class Settlement {
         updates.positionChanged(imposed.account, perpetual.id(), cause, Sides.signed(side, execution.quantity()));
     }
 
-    private void fill(Ticket ticket, Liquidity liquidity, int feeBps) {
+    private void fill(Ticket ticket, Liquidity liquidity, int feeRate) {
         Order order = ticket.order;
-        amounts.fee = Arithmetic.bps(execution.notional(), feeBps);
+        amounts.fee = Arithmetic.truncate(execution.notional(), feeRate, Arithmetic.MILLION);
         if (ticket.instrument().isPerpetual()) {
             movePosition(ticket);
         } else {

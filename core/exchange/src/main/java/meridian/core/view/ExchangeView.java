@@ -232,7 +232,12 @@ public abstract class ExchangeView {
                     pool = new MarginView(totals.equity(), totals.initial(), totals.maintenance(), 0, totals.gross());
                 }
                 found.add(new LeverageView(
-                        id, choices.isIsolated(row), choices.leverage(row), choices.margin(row), pool));
+                        id,
+                        choices.isIsolated(row),
+                        choices.leverage(row),
+                        choices.positionLimit(row),
+                        choices.margin(row),
+                        pool));
             }
         }
         return found;

@@ -1,3 +1,5 @@
 package meridian.core.view;
 
-public record FeeTierView(int tier, int spotMakerBps, int spotTakerBps, int perpetualMakerBps, int perpetualTakerBps) {}
+/** The rates are in millionths. */
+public record FeeTierView(
+        int tier, int spotMakerRate, int spotTakerRate, int perpetualMakerRate, int perpetualTakerRate) {}

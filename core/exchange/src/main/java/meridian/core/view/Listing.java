@@ -21,6 +21,8 @@ public record Listing(
         int bandBps,
         int makerFeeBps,
         int takerFeeBps,
+        int makerFeeDiscount,
+        int takerFeeDiscount,
         int initialMarginBps,
         int maintenanceMarginBps,
         int liquidationFeeBps,

@@ -61,6 +61,7 @@ final class Operator {
     /** The takers of a tier pay little or nothing, and its makers are promised any rebate. */
     void giveTier(Step step, Account account) {
         short tier = (short) account.id;
+        byte discount = (byte) (account.id % 2 * 50);
         short taker = (short) step.choice();
         short maker = (short) -Math.min(1_000, Math.abs(step.price().bps()));
         venue.send
@@ -69,7 +70,9 @@ final class Operator {
                 .spotMakerBps(maker)
                 .spotTakerBps(taker)
                 .perpetualMakerBps(maker)
-                .perpetualTakerBps(taker);
+                .perpetualTakerBps(taker)
+                .perpetualMakerDiscount(discount)
+                .perpetualTakerDiscount(taker == 0 ? 0 : discount);
         send(() -> {}, () -> "tier %d has the rates %d and %d".formatted(tier, maker, taker));
         venue.send
                 .write(new SetAccountTierEncoder()::wrapAndApplyHeader)

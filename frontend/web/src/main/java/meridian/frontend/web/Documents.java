@@ -6,10 +6,10 @@ import java.math.RoundingMode;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import meridian.client.Decimals;
 import meridian.client.marketdata.LocalBook;
 import meridian.client.query.ReferenceData;
 import meridian.history.read.MarketHistory;
+import meridian.protocol.FeeRates;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.Side;
 
@@ -57,8 +57,8 @@ final class Documents {
         JsonObject instrument = JsonObject.of("symbol", market.symbol(), "status", status(market))
                 .put("baseCoin", market.baseCoin())
                 .put("quoteCoin", market.quote().symbol())
-                .put("makerFee", Decimals.format(listing.makerFeeBps(), BPS_DECIMALS))
-                .put("takerFee", Decimals.format(listing.takerFeeBps(), BPS_DECIMALS))
+                .put("makerFee", feeRate(listing.makerFeeRate()))
+                .put("takerFee", feeRate(listing.takerFeeRate()))
                 .put(
                         "priceFilter",
                         JsonObject.of("tickSize", tick, "minPrice", tick, "maxPrice", market.price(listing.maxPrice())))
@@ -89,5 +89,11 @@ final class Documents {
         return levels.stream()
                 .map(level -> List.of(market.price(level.price()), market.quantity(level.quantity())))
                 .toList();
+    }
+
+    /** A share of the notional, with four decimals unless it needs more. */
+    static String feeRate(int millionths) {
+        BigDecimal share = BigDecimal.valueOf(millionths, FeeRates.DECIMALS).stripTrailingZeros();
+        return share.setScale(Math.max(BPS_DECIMALS, share.scale())).toPlainString();
     }
 }

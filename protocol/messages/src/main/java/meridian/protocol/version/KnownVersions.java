@@ -58,6 +58,7 @@ import meridian.protocol.sbe.SetFeeTierEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.SetLeverageEncoder;
 import meridian.protocol.sbe.SetLimitsEncoder;
+import meridian.protocol.sbe.SetPositionLimitEncoder;
 import meridian.protocol.sbe.SetProtectionEncoder;
 import meridian.protocol.sbe.SetRolesEncoder;
 import meridian.protocol.sbe.ShedTaggedEncoder;
@@ -230,6 +231,20 @@ public final class KnownVersions {
             .withMessage(SetLeverageEncoder.TEMPLATE_ID)
             .withMessage(LeverageReportEncoder.TEMPLATE_ID)
             .withState("marginChoice")
+            // A limit on one account's position, and fees in fractions of a basis point.
+            .withMessage(SetPositionLimitEncoder.TEMPLATE_ID)
+            .withFields(ListInstrumentEncoder.TEMPLATE_ID, ListInstrumentEncoder.makerFeeDiscountEncodingOffset())
+            .withFields(AmendInstrumentEncoder.TEMPLATE_ID, AmendInstrumentEncoder.makerFeeDiscountEncodingOffset())
+            .withFields(InstrumentAmendedEncoder.TEMPLATE_ID, InstrumentAmendedEncoder.makerFeeDiscountEncodingOffset())
+            .withFields(InstrumentReportEncoder.TEMPLATE_ID, InstrumentReportEncoder.makerFeeDiscountEncodingOffset())
+            .withFields(SetFeeTierEncoder.TEMPLATE_ID, SetFeeTierEncoder.spotMakerDiscountEncodingOffset())
+            .withFields(FeeTierReportEncoder.TEMPLATE_ID, FeeTierReportEncoder.spotMakerDiscountEncodingOffset())
+            .withState("instrument.makerFeeDiscount")
+            .withState("instrument.takerFeeDiscount")
+            .withState("feeTier.spotMakerDiscount")
+            .withState("feeTier.spotTakerDiscount")
+            .withState("feeTier.perpetualMakerDiscount")
+            .withState("feeTier.perpetualTakerDiscount")
             // Attached and trailing stops.
             .withFields(ExtendedOrderEncoder.TEMPLATE_ID, ExtendedOrderEncoder.attachToEncodingOffset())
             .withFields(ExtendedOrderAcceptedEncoder.TEMPLATE_ID, ExtendedOrderAcceptedEncoder.attachToEncodingOffset())

@@ -45,6 +45,8 @@ final class Amendments {
                 .bandBps(dice.spoilShort(dice.oneIn(4) ? dice.oneOf(1, 100, 1_000, 9_000) : market.bandBps))
                 .makerFeeBps(dice.spoilShort(dice.oneIn(2) ? takerFee : dice.between(-takerFee, takerFee)))
                 .takerFeeBps(dice.spoilShort(takerFee))
+                .makerFeeDiscount(dice.discount(world, 3))
+                .takerFeeDiscount(dice.discount(world, 4))
                 .initialMarginBps(dice.spoilShort(
                         margins ? dice.oneOf(maintenance + 1, 2 * maintenance) : market.initialMarginBps))
                 .maintenanceMarginBps(dice.spoilShort(maintenance))

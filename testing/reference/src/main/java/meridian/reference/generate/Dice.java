@@ -125,4 +125,9 @@ final class Dice {
     Flag flag(boolean value) {
         return spoils() ? Flag.NULL_VAL : value ? Flag.Yes : Flag.No;
     }
+
+    /** For a fee. Before version 6 it is 0, and nothing is drawn. */
+    byte discount(World world, int oneTimeIn) {
+        return world.newestVersion() >= 6 && oneIn(oneTimeIn) ? (byte) oneOf(1, 25, 50, 50, 99, 99, 100, -1) : 0;
+    }
 }

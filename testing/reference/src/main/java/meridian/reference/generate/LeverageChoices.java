@@ -2,6 +2,7 @@ package meridian.reference.generate;
 
 import meridian.protocol.sbe.MarginMode;
 import meridian.protocol.sbe.SetLeverageEncoder;
+import meridian.protocol.sbe.SetPositionLimitEncoder;
 import meridian.reference.generate.World.Market;
 import meridian.reference.generate.World.Trader;
 
@@ -29,6 +30,21 @@ final class LeverageChoices {
                         .instrumentId(dice.spoilShort(forAll ? 0 : market.id))
                         .leverage(dice.spoilInt(leverage))
                         .marginMode(dice.spoils() ? MarginMode.NULL_VAL : mode));
+    }
+
+    /** Whales have none, since stories rely on them. */
+    void limitPosition() {
+        World.Owner owner = dice.pick(world.owners);
+        Market market = dice.pick(world.markets);
+        if (world.whales.stream().noneMatch(whale -> whale.owner() == owner)) {
+            tape.request(
+                    World.OPERATOR,
+                    tape.start(new SetPositionLimitEncoder())
+                            .accountId(dice.spoilInt(owner.accountId))
+                            .instrumentId(dice.spoilShort(market.id))
+                            .maxQuantity(dice.spoil(
+                                    dice.oneIn(2) ? -1 : market.lot * market.usualLots * dice.oneOf(0, 1, 3, 10))));
+        }
     }
 
     /** For a newcomer, which has nothing open yet. */

@@ -111,6 +111,8 @@ final class Listings {
                         .bandBps(dice.spoilShort(market.bandBps))
                         .makerFeeBps(dice.spoilShort(dice.between(-market.takerFeeBps, market.takerFeeBps)))
                         .takerFeeBps(dice.spoilShort(market.takerFeeBps))
+                        .makerFeeDiscount(dice.discount(world, 12))
+                        .takerFeeDiscount(dice.discount(world, 8))
                         .initialMarginBps(dice.spoilShort(market.initialMarginBps))
                         .maintenanceMarginBps(dice.spoilShort(market.maintenanceMarginBps))
                         .liquidationFeeBps(dice.spoilShort(chooseLiquidationFee(market)))

@@ -85,7 +85,9 @@ public final class SequenceGenerator implements OutputHandler {
         weigh(30, nodes::housekeeping);
         if (newest >= 6) {
             weigh(8, nodes::moveWitnesses);
-            weigh(250, new LeverageChoices(dice, world, tape)::any);
+            LeverageChoices choices = new LeverageChoices(dice, world, tape);
+            weigh(250, choices::any);
+            weigh(25, choices::limitPosition);
         }
         weigh(15, () -> nodes.activate(dice.oneOf(1, 2, 2, 2, 3), dice.oneIn(2)));
         weigh(15, operators::haltOrResume);

@@ -54,7 +54,11 @@ final class Staff {
                         .spotMakerBps(makerBps(spot))
                         .spotTakerBps(dice.spoilShort(spot))
                         .perpetualMakerBps(makerBps(perpetual))
-                        .perpetualTakerBps(dice.spoilShort(perpetual)));
+                        .perpetualTakerBps(dice.spoilShort(perpetual))
+                        .spotMakerDiscount(dice.discount(world, 5))
+                        .spotTakerDiscount(dice.discount(world, 5))
+                        .perpetualMakerDiscount(dice.discount(world, 5))
+                        .perpetualTakerDiscount(dice.discount(world, 5)));
     }
 
     void assignTier() {

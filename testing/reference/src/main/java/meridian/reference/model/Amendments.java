@@ -23,6 +23,7 @@ final class Amendments {
 
     void amendInstrument(AmendInstrumentDecoder request) {
         venue.requireFinal(4);
+        venue.fees.admitDiscounts(request.makerFeeDiscount(), request.takerFeeDiscount());
         Instrument book = venue.changeable(request.instrumentId());
         require(
                 request.expectedAmendments() == book.amendments,

@@ -65,6 +65,7 @@ import meridian.protocol.sbe.SetFeedsDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLeverageDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
+import meridian.protocol.sbe.SetPositionLimitDecoder;
 import meridian.protocol.sbe.SetProtectionDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetRolesDecoder;
@@ -192,6 +193,7 @@ public final class Exchange implements RecordHandler {
         requests.on(new MoveFundsDecoder(), TRADERS, subAccounts::moveFunds);
 
         requests.fromVersion(6);
+        requests.thenDone(new SetPositionLimitDecoder(), OPERATORS, venue.leverages::setLimit);
         requests.on(new SetLeverageDecoder(), TRADERS, (session, request) -> {
             venue.leverages.set(session.account, request);
             outputs.done(session);

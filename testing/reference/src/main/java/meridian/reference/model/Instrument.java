@@ -46,6 +46,8 @@ final class Instrument {
     long bandBps;
     long makerFeeBps;
     long takerFeeBps;
+    long makerFeeDiscount;
+    long takerFeeDiscount;
     long initialMarginBps;
     long maintenanceMarginBps;
     long liquidationFeeBps;
@@ -127,6 +129,8 @@ final class Instrument {
         bandBps = terms.bandBps();
         makerFeeBps = terms.makerFeeBps();
         takerFeeBps = terms.takerFeeBps();
+        makerFeeDiscount = terms.makerFeeDiscount();
+        takerFeeDiscount = terms.takerFeeDiscount();
         initialMarginBps = terms.initialMarginBps();
         maintenanceMarginBps = terms.maintenanceMarginBps();
         liquidationFeeBps = terms.liquidationFeeBps();

@@ -2,6 +2,7 @@ package meridian.reference.model;
 
 import java.util.Objects;
 import meridian.protocol.sbe.AmendAccountDecoder;
+import meridian.protocol.sbe.AmendInstrumentDecoder;
 import meridian.protocol.sbe.AmendSessionDecoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
 import meridian.protocol.sbe.ClearingLogonDecoder;
@@ -12,6 +13,7 @@ import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.GenesisDecoder;
 import meridian.protocol.sbe.IndexPriceDecoder;
+import meridian.protocol.sbe.InstrumentAmendedDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.LoggedInDecoder;
@@ -23,6 +25,7 @@ import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
+import meridian.protocol.sbe.SetFeeTierDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
 import meridian.protocol.sbe.SetWitnessDecoder;
@@ -42,7 +45,10 @@ final class Layouts {
                 ListInstrumentDecoder.TEMPLATE_ID,
                 ListInstrumentDecoder.observedAtEncodingOffset(),
                 ListInstrumentDecoder.feedsEncodingOffset(),
-                ListInstrumentDecoder.auctionMillisEncodingOffset());
+                ListInstrumentDecoder.auctionMillisEncodingOffset(),
+                ListInstrumentDecoder.makerFeeDiscountEncodingOffset());
+        appended(AmendInstrumentDecoder.TEMPLATE_ID, AmendInstrumentDecoder.makerFeeDiscountEncodingOffset());
+        appended(SetFeeTierDecoder.TEMPLATE_ID, SetFeeTierDecoder.spotMakerDiscountEncodingOffset());
         appended(
                 ClearingLogonDecoder.TEMPLATE_ID,
                 ClearingLogonDecoder.resetsEncodingOffset(),
@@ -110,6 +116,10 @@ final class Layouts {
             case ExtendedOrderDecoder.TEMPLATE_ID -> ExtendedOrderDecoder.attachToEncodingOffset();
             case ExtendedOrderAcceptedDecoder.TEMPLATE_ID -> ExtendedOrderAcceptedDecoder.attachToEncodingOffset();
             case MoveFundsDecoder.TEMPLATE_ID -> MoveFundsDecoder.referenceEncodingOffset();
+            case ListInstrumentDecoder.TEMPLATE_ID -> ListInstrumentDecoder.makerFeeDiscountEncodingOffset();
+            case AmendInstrumentDecoder.TEMPLATE_ID -> AmendInstrumentDecoder.makerFeeDiscountEncodingOffset();
+            case InstrumentAmendedDecoder.TEMPLATE_ID -> InstrumentAmendedDecoder.makerFeeDiscountEncodingOffset();
+            case SetFeeTierDecoder.TEMPLATE_ID -> SetFeeTierDecoder.spotMakerDiscountEncodingOffset();
             default -> message.sbeBlockLength();
         };
     }

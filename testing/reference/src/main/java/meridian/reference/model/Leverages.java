@@ -10,6 +10,7 @@ import java.util.Set;
 import meridian.protocol.sbe.MarginMode;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SetLeverageDecoder;
+import meridian.protocol.sbe.SetPositionLimitDecoder;
 
 /** Choices of leverage and margin mode, and the money that moves between an account's pools (docs/rules/leverage.md). */
 final class Leverages {
@@ -56,6 +57,19 @@ final class Leverages {
         if (position != null) {
             stir(position.pool());
         }
+    }
+
+    void setLimit(SetPositionLimitDecoder request) {
+        venue.requireFinal(6);
+        Account account = venue.account(request.accountId());
+        Instrument book = venue.instrument(request.instrumentId());
+        require(
+                book.perpetual && Numbers.between(request.maxQuantity(), -1, Terms.MAX_PRICE_OR_QUANTITY),
+                RejectReason.InvalidField);
+        Position position = account.position(book);
+        checkMemory(account, position);
+        makeChoice(account, position);
+        position.limit = request.maxQuantity();
     }
 
     /** @param position null for the usual mode alone */

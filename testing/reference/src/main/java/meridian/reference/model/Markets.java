@@ -54,6 +54,7 @@ final class Markets {
     }
 
     void listInstrument(ListInstrumentDecoder listing) {
+        venue.fees.admitDiscounts(listing.makerFeeDiscount(), listing.takerFeeDiscount());
         Holds.requireConfirmedAccess(venue);
         if (listing.auctionMillis() != 0) {
             auctions.checkDuration(listing.auctionMillis());

@@ -185,14 +185,14 @@ final class Matching {
 
     private void fillBoth(Order maker, Order taker, Execution execution) {
         boolean liquidation = taker.session == null;
-        long takerFeeBps = liquidation ? 0 : venue.fees.takerBps(taker);
-        long makerFeeBps = venue.fees.makerBps(maker, takerFeeBps);
-        settlement.fill(maker, Liquidity.Maker, execution, makerFeeBps);
+        long takerRate = liquidation ? 0 : venue.fees.takerRate(taker);
+        long makerRate = venue.fees.makerRate(maker, takerRate);
+        settlement.fill(maker, Liquidity.Maker, execution, makerRate);
         settlement.coverAfterFill(maker);
         if (liquidation) {
             settlement.fill(taker, Liquidity.Liquidation, execution, 0);
         } else {
-            settlement.fill(taker, Liquidity.Taker, execution, takerFeeBps);
+            settlement.fill(taker, Liquidity.Taker, execution, takerRate);
             settlement.coverAfterFill(taker);
         }
     }

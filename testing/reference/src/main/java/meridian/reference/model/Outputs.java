@@ -574,6 +574,8 @@ final class Outputs {
                         .bandBps((short) instrument.bandBps)
                         .makerFeeBps((short) instrument.makerFeeBps)
                         .takerFeeBps((short) instrument.takerFeeBps)
+                        .makerFeeDiscount((byte) instrument.makerFeeDiscount)
+                        .takerFeeDiscount((byte) instrument.takerFeeDiscount)
                         .initialMarginBps((short) instrument.initialMarginBps)
                         .maintenanceMarginBps((short) instrument.maintenanceMarginBps)
                         .liquidationFeeBps((short) instrument.liquidationFeeBps)

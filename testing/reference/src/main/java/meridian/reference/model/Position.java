@@ -33,6 +33,9 @@ final class Position {
     boolean isolates;
     int leverage;
 
+    /** An operator's, or -1. */
+    long limit = -1;
+
     private Positions owner;
     private Pool ownPool;
 

@@ -89,7 +89,9 @@ final class Risk {
         require(instrument.feeds.haveQuorum(venue.nowNanos), RejectReason.NoPriceQuorum);
         require(venue.riskIsCurrent(), RejectReason.NoRiskReplica);
         long reach = order.position.reach(order.side) + order.open;
-        requireAtMost(reach, instrument.maxQuantity, RejectReason.PositionLimit);
+        long own = order.position.limit < 0 ? Long.MAX_VALUE : order.position.limit;
+        venue.countIf(reach > own && reach <= instrument.maxQuantity, Case.BEYOND_ACCOUNTS_POSITION_LIMIT);
+        requireAtMost(reach, Math.min(own, instrument.maxQuantity), RejectReason.PositionLimit);
         if (order.crossed() != null) {
             requireAtMost(
                     order.open + instrument.openInterest, instrument.maxOpenInterest, RejectReason.OpenInterestLimit);

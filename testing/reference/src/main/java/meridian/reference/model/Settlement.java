@@ -26,7 +26,7 @@ final class Settlement {
     }
 
     /** Settles one party's side of the latest execution, and reports it. */
-    void fill(Order order, Liquidity liquidity, Execution execution, long feeBps) {
+    void fill(Order order, Liquidity liquidity, Execution execution, long feeRate) {
         Instrument instrument = order.instrument;
         long quantity = execution.quantity;
         long notional = execution.notional;
@@ -45,7 +45,8 @@ final class Settlement {
             proceeds = -sign * notional;
             venue.credit(order.account, instrument.base.id, sign * instrument.baseAtoms(quantity));
         }
-        long fee = Numbers.bps(notional, feeBps);
+        long fee = Fees.fee(notional, feeRate);
+        venue.countIf(fee != Fees.fee(notional, feeRate / 100 * 100), Case.FEE_OF_FRACTIONAL_RATE);
         if (order.position.isIsolated()) {
             venue.leverages.credit(order.pool(), proceeds - funding - fee);
         } else {

@@ -31,6 +31,7 @@ import meridian.protocol.sbe.SetFeeTierDecoder;
 import meridian.protocol.sbe.SetFeedsDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
+import meridian.protocol.sbe.SetPositionLimitDecoder;
 import meridian.protocol.sbe.SetRetentionDecoder;
 import meridian.protocol.sbe.SetRolesDecoder;
 import meridian.protocol.sbe.SetSenderCompIdDecoder;
@@ -110,7 +111,9 @@ final class StaffRoles {
                     SetAccountTierDecoder.TEMPLATE_ID,
                     OpenClearingSessionDecoder.TEMPLATE_ID,
                     SetSenderCompIdDecoder.TEMPLATE_ID -> MEMBERS;
-            case BlockAccountDecoder.TEMPLATE_ID, FreezeWithdrawalsDecoder.TEMPLATE_ID -> SUPERVISION;
+            case BlockAccountDecoder.TEMPLATE_ID,
+                    SetPositionLimitDecoder.TEMPLATE_ID,
+                    FreezeWithdrawalsDecoder.TEMPLATE_ID -> SUPERVISION;
             case ActivateDecoder.TEMPLATE_ID,
                     SetVersionDecoder.TEMPLATE_ID,
                     PrepareRollbackDecoder.TEMPLATE_ID,

@@ -17,6 +17,8 @@ record Terms(
         long bandBps,
         long makerFeeBps,
         long takerFeeBps,
+        long makerFeeDiscount,
+        long takerFeeDiscount,
         long initialMarginBps,
         long maintenanceMarginBps,
         long liquidationFeeBps,
@@ -41,6 +43,8 @@ record Terms(
                 given.bandBps(),
                 given.makerFeeBps(),
                 given.takerFeeBps(),
+                given.makerFeeDiscount(),
+                given.takerFeeDiscount(),
                 given.initialMarginBps(),
                 given.maintenanceMarginBps(),
                 given.liquidationFeeBps(),
@@ -63,6 +67,8 @@ record Terms(
                 given.bandBps(),
                 given.makerFeeBps(),
                 given.takerFeeBps(),
+                given.makerFeeDiscount(),
+                given.takerFeeDiscount(),
                 given.initialMarginBps(),
                 given.maintenanceMarginBps(),
                 given.liquidationFeeBps(),
@@ -85,8 +91,10 @@ record Terms(
                 && between(referencePrice, tickSize, maxPrice)
                 && between(bandBps, 1, 9_000)
                 && between(indexStepBps, 1, 10_000)
-                && between(takerFeeBps, 0, 1_000)
-                && Math.abs(makerFeeBps) <= takerFeeBps
+                && between(makerFeeDiscount, 0, 99)
+                && between(takerFeeDiscount, 0, 99)
+                && between(Fees.rate(takerFeeBps, takerFeeDiscount), 0, 100_000)
+                && Math.abs(Fees.rate(makerFeeBps, makerFeeDiscount)) <= Fees.rate(takerFeeBps, takerFeeDiscount)
                 && (!perpetual || suitAPerpetual());
     }
 

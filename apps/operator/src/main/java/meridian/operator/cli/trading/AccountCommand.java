@@ -43,6 +43,15 @@ public final class AccountCommand extends TraderCommand {
                         catalogue.money(balance.assetId(), balance.holds())));
         balances.print(out());
         account.feeTier().ifPresent(tier -> out().printf("%nIt is in %s.%n", AccountTermsCommands.describe(tier)));
+        for (AccountStatement.Leverage choice : account.leverages()) {
+            if (choice.positionLimit() >= 0) {
+                Instrument book =
+                        catalogue.reference().instrument(choice.instrumentId()).orElseThrow();
+                out().printf(
+                                "%nThe position limit on %s is %s.%n",
+                                book.symbol(), Catalogue.quantity(book, choice.positionLimit()));
+            }
+        }
         if (account.parentId() != 0) {
             out().printf("%nIt is a sub-account of account %d.%n", account.parentId());
         } else if (!account.subAccountIds().isEmpty()) {

@@ -12,7 +12,9 @@ import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.cli.Table;
 import meridian.operator.venue.Catalogue;
+import meridian.operator.venue.FeeText;
 import meridian.operator.venue.NewTerms;
+import meridian.protocol.FeeRates;
 import meridian.protocol.sbe.AmendInstrumentDecoder;
 import meridian.protocol.sbe.AmendInstrumentEncoder;
 import meridian.protocol.sbe.InstrumentKind;
@@ -73,6 +75,9 @@ public final class AmendInstrumentCommand extends OperatorCommand {
         }
         Map<RejectReason, String> explanations = new EnumMap<>(SetLimitsCommand.EXPLANATIONS);
         explanations.putAll(AmendMemberCommands.NEEDS_VERSION);
+        if ((terms.makerFeeDiscount() | terms.takerFeeDiscount()) != 0) {
+            explanations.put(RejectReason.FeatureNotActive, AccountTermsCommands.needsVersion(6));
+        }
         explanations.put(
                 RejectReason.StaleAmendment,
                 "somebody else has just amended this book; look at its terms, and try again");
@@ -123,8 +128,16 @@ public final class AmendInstrumentCommand extends OperatorCommand {
                         new Change("min-notional", book.minNotional(), terms.minNotional(), money),
                         new Change("max-notional", book.maxNotional(), terms.maxNotional(), money),
                         new Change("band-bps", book.bandBps(), terms.bandBps(), Long::toString),
-                        new Change("maker-fee-bps", book.makerFeeBps(), terms.makerFeeBps(), Long::toString),
-                        new Change("taker-fee-bps", book.takerFeeBps(), terms.takerFeeBps(), Long::toString),
+                        new Change(
+                                "maker-fee-bps",
+                                book.makerFeeRate(),
+                                FeeRates.of(terms.makerFeeBps(), terms.makerFeeDiscount()),
+                                FeeText::format),
+                        new Change(
+                                "taker-fee-bps",
+                                book.takerFeeRate(),
+                                FeeRates.of(terms.takerFeeBps(), terms.takerFeeDiscount()),
+                                FeeText::format),
                         new Change(
                                 "initial-margin-bps",
                                 book.initialMarginBps(),
