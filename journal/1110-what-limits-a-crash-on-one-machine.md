@@ -86,6 +86,9 @@ Quiet runs without a change executed 281,000 a second over 20 s, and 253,000 ove
 
 [A patch](../experiments/venue-profile/README.md#variants) has the switches for these.
 
+We also had desks [touch their sessions ahead](../experiments/touching-sockets) again, deeper than in [068](068-what-a-socket-costs.md), since a full desk has ten times as many to overlap. The profile promised 9% of the thread.
+In one run on a busy Zen 5 machine, two desks with it spent 38% of their time outside the kernel, and two without it 38 and 40%. That is at most 2%, for a method on five interfaces, so it was not kept.
+
 ## Wrong guesses
 
 - That the desks' small pages cost much. Their misses are of the cache, and most are the kernel's.
