@@ -1051,3 +1051,4 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
 - [RU1](bugs/RU1-the-model-forgot-the-wrong-name.md) The reference model forgot the wrong name when the lines were full
 - [TA5](bugs/TA5-a-roll-changed-a-fix-report.md) A roll changed a FIX report that had been sent
+- [LK1](bugs/LK1-no-receipt-after-a-missed-repeat.md) No FIX receipt was kept for a minute after a repeat that was missed live

@@ -106,7 +106,7 @@ final class Engine {
     /** A replica sends only from when it is shown the password, so a message may follow a hole, or come late to fill one. */
     void onOutput(long number, DirectBuffer message, int offset, int length) {
         if (!ClearingStream.isReport(message, offset)) {
-            awaited.remove(ClearingStream.token(message, offset));
+            onReserved(ClearingStream.token(message, offset));
             onAnswer(LogonAnswer.read(number, message, offset));
         }
         if (number > stream.lastNumber()) {
@@ -116,6 +116,11 @@ final class Engine {
         for (int index = 0; index < connections.size(); index++) {
             connections.get(index).onLive(number, message, offset);
         }
+    }
+
+    /** Also for a number that was missed live, or no receipt would be kept until its repeat had been given up. */
+    void onReserved(long token) {
+        awaited.remove(token);
     }
 
     /** @param answer may be null */

@@ -527,6 +527,9 @@ final class ReportStream {
         } else if (isOurs(message, offset)) {
             sendOwn(number);
         } else if (ClearingStream.token(message, offset) < 0 && !logon.lifelong()) {
+            if (number > highestSent) {
+                engine.onReserved(ClearingStream.token(message, offset));
+            }
             sent = sendRepeat(number, -ClearingStream.token(message, offset), nowNanos);
         } else {
             engine.onAnswer(LogonAnswer.read(number, message, offset)); // Live output can have holes.

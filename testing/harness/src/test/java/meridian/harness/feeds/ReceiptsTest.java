@@ -4,6 +4,7 @@ import static meridian.harness.feeds.Listings.MID;
 import static meridian.harness.feeds.Listings.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import meridian.protocol.fix.Fix;
@@ -67,6 +68,32 @@ class ReceiptsTest extends DropCopyScene {
         firm.gapFill(3, 6);
 
         firm.expectOnlyReports("10 8 repeat 3-1");
+    }
+
+    @Test
+    void aReceiptIsKeptAfterARepeatThatItsFrontEndHasSeenOnlyInAReplay() {
+        ScriptedFrontEnd frontEnd = venue.frontEnds.get(0);
+        ScriptedReplica late = venue.replicas.get(1);
+        late.frozen = true;
+        Firm firm = new Firm(FIRM, PASSWORD, logon -> {});
+        firm.expect("3 A");
+        frontEnd.heldInput = new ArrayList<>();
+        firm.reject(2, Fix.BAD_SENDING_TIME);
+        venue.runUntil("the repeat to be offered", () -> !frontEnd.heldInput.isEmpty());
+        venue.replicas.get(0).fence();
+        frontEnd.releaseInput();
+        venue.run(5);
+        late.frozen = false;
+        firm.expect("4 8 repeat 2-2", "5 1 RECEIPT-5");
+        firm.answer("RECEIPT-5");
+        venue.run(100);
+        firm.link.close();
+
+        firm = returnAfter(0);
+        firm.expect("6 A");
+        firm.send(Fix.HEARTBEAT, body -> {});
+
+        firm.expectOnlyReports();
     }
 
     @Test
