@@ -42,8 +42,10 @@ final class SessionCalls implements SessionListener, Duty {
     private static final int PRICE_BACKLOG = 1_024;
     private static final long PRICE_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** @param endsRow false if the next call must be sent or refused with it */
     private record Call(
             UnsafeBuffer request,
+            boolean endsRow,
             int length,
             long madeNanos,
             CompletableFuture<Response> outcome,
@@ -58,6 +60,7 @@ final class SessionCalls implements SessionListener, Duty {
     private final Semaphore room = new Semaphore(MAX_OUTSTANDING);
     private final Queue<Call> unsent = new ConcurrentLinkedQueue<>();
     private final Queue<Call> unanswered = new ArrayDeque<>();
+    private final Queue<Call> row = new ArrayDeque<>();
     private final CompletableFuture<Void> loggedIn = new CompletableFuture<>();
 
     private volatile CompletableFuture<?> newest = loggedIn;
@@ -118,7 +121,7 @@ final class SessionCalls implements SessionListener, Duty {
         return callInARow(outcomeType, List.of(encode)).get(0);
     }
 
-    /** No other thread's request comes between them. */
+    /** No other thread's request comes between them. All are sent if there is room for the last, and otherwise none. */
     <T extends Response> List<CompletableFuture<T>> callInARow(
             Class<T> outcomeType, List<Consumer<UnsafeBuffer>> encoders) {
         long madeNanos = System.nanoTime();
@@ -134,6 +137,7 @@ final class SessionCalls implements SessionListener, Duty {
             // The caller may complete its own future, say for a timeout, and that is no outcome.
             calls.add(new Call(
                     request,
+                    calls.size() == encoders.size() - 1,
                     length,
                     madeNanos,
                     outcome,
@@ -253,6 +257,7 @@ final class SessionCalls implements SessionListener, Duty {
         group.leave(this);
         loggedIn.completeExceptionally(ending);
         abandon(unanswered);
+        abandon(row);
         abandon(unsent);
         ended.complete(null);
     }
@@ -264,18 +269,27 @@ final class SessionCalls implements SessionListener, Duty {
     private int sendCalls() {
         int sent = 0;
         for (Call call; sent < REQUESTS_PER_CYCLE && session.canSend() && (call = unsent.poll()) != null; sent++) {
-            if (!hasRoomFor(call)) {
-                room.release();
-                call.outcome().completeExceptionally(RejectedException.forRefusal());
-            } else {
+            row.add(call);
+            if (call.endsRow()) {
+                sendRow(hasRoomFor(call));
+            }
+        }
+        return sent;
+    }
+
+    private void sendRow(boolean hasRoom) {
+        for (Call call; (call = row.poll()) != null; ) {
+            if (hasRoom) {
                 unanswered.add(call);
                 newestSent = call.handled();
                 // The call may have waited for room through a whole outage.
                 Envelope.stampObservation(call.request(), 0, call.length(), session.observedAt(call.madeNanos()));
                 session.send(call.request(), 0, call.length());
+            } else {
+                room.release();
+                call.outcome().completeExceptionally(RejectedException.forRefusal());
             }
         }
-        return sent;
     }
 
     private boolean hasRoomFor(Call call) {

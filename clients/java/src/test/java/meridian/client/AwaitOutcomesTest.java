@@ -49,4 +49,22 @@ class AwaitOutcomesTest extends SilentVenue {
                     .withThrowableOfType(TimeoutException.class);
         }
     }
+
+    @Test
+    @Timeout(60)
+    void anOrderThatIsRefusedTakesItsStopsWithIt() throws InterruptedException {
+        var config = new SessionConfig(List.of(InetSocketAddress.createUnresolved("orders", 1)), 7, "password");
+        try (TraderClient trader = TraderClient.connect(config.over(() -> this), Duration.ofMinutes(1))) {
+            Order buy = Order.limit(1, Side.Buy, 100, 1);
+            for (CompletableFuture<?> newest = trader.place(buy); !newest.isDone(); Thread.sleep(100)) {
+                newest = trader.place(buy);
+            }
+
+            // A stop that had been sent would never have its outcome here.
+            CompletableFuture<?> both =
+                    trader.placeWithStops(buy, Order.market(1, Side.Sell, 1).when(Trigger.stop(90)));
+
+            assertThatThrownBy(both::get).hasMessageContaining("was not sent: Overloaded");
+        }
+    }
 }

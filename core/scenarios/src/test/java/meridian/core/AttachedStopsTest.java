@@ -10,6 +10,7 @@ import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.ReplaceStopEncoder;
 import org.junit.jupiter.api.Test;
 
 /** Stops that are attached to an order or a position, and stops that trail. The mark begins at 100. */
@@ -44,6 +45,23 @@ class AttachedStopsTest {
                 "accepted #3: Sell 15 at 100",
                 "filled #3: 15 at 100 as Taker, 0 open, fee 0",
                 "cancelled #2: 10 PositionClosed");
+    }
+
+    @Test
+    void noReplaceTakesAnOrderPastItsOwnStop() {
+        alice.sells(10).attachedTo(Order).stop(96).atMarket();
+        alice.buys(10).withStops(1).at(98);
+
+        alice.replaces(2, 10, 96);
+        alice.isRefused(RejectReason.WouldTrigger, 96, 96);
+
+        send.write(new ReplaceStopEncoder()::wrapAndApplyHeader)
+                .orderRef(1)
+                .quantity(10)
+                .triggerPrice(98)
+                .deadline(Long.MAX_VALUE);
+        send.request(alice.session());
+        alice.isRefused(RejectReason.WouldTrigger, 98, 98);
     }
 
     @Test

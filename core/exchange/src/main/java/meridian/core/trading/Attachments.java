@@ -9,7 +9,6 @@ import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.Session;
 import meridian.core.state.State;
-import meridian.core.state.StopQueues;
 import meridian.core.state.Ticket;
 import meridian.core.wire.Breach;
 import meridian.core.wire.Input;
@@ -31,6 +30,7 @@ public final class Attachments {
     private final AttachedOrders attached;
     private final Cancels cancels;
     private final Breach breach;
+    private final Brackets brackets;
     private final Session session;
     private final Order stop;
     private final Position position;
@@ -43,6 +43,7 @@ public final class Attachments {
         this.attached = state.attached;
         this.cancels = cancels;
         this.breach = breach;
+        this.brackets = new Brackets(state, breach);
         this.session = new Session(state.sessions);
         this.stop = new Order(state.orders);
         this.position = new Position(state.positions);
@@ -154,15 +155,15 @@ public final class Attachments {
         if (attached.countFrom(first) != parent.attachedStops()) {
             return RejectReason.UnknownOrder;
         }
-        boolean hasTrigger = parent.triggerKind() != TriggerKind.None && parent.triggerKind() != TriggerKind.Trailing;
-        long price = parent.price() != 0 ? parent.price() : hasTrigger ? parent.triggerPrice() : book.referencePrice();
+        long entry = Brackets.entry(book, parent.price(), parent.triggerKind(), parent.triggerPrice());
         for (int row = first; row != NONE; row = attached.next(row)) {
             stop.moveTo(attached.orderRow(row));
             if (stop.instrument() != book.id() || stop.side() == parent.side()) {
                 return RejectReason.InvalidField;
             }
-            if (StopQueues.reaches(state.stops.queue(stop), price, state.stops.trigger(stop))) {
-                return breach.of(RejectReason.WouldTrigger, price, state.stops.trigger(stop));
+            RejectReason refusal = brackets.checkStop(entry, stop, state.stops.trigger(stop));
+            if (refusal != null) {
+                return refusal;
             }
         }
         return null;

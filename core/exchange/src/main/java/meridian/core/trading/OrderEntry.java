@@ -36,6 +36,7 @@ public final class OrderEntry {
 
     final StopEntry stops;
     final DisplacedOrders displaced;
+    final Brackets brackets;
 
     private final Venue venue;
     private final Version version;
@@ -68,6 +69,7 @@ public final class OrderEntry {
         this.responses = responses;
         this.breach = responses.breach;
         this.displaced = new DisplacedOrders(state, risk, cancels, breach);
+        this.brackets = new Brackets(state, breach);
         this.stops = new StopEntry(state, this, risk, responses);
     }
 
@@ -192,7 +194,8 @@ public final class OrderEntry {
         } else if (price == order.price() && open < order.open()) {
             reduce(ticket, clientOrderId, open);
         } else {
-            return amend(ticket, clientOrderId, price, open);
+            refusal = brackets.checkReplace(ticket.instrument(), order, price, 0);
+            return refusal != null ? refusal : amend(ticket, clientOrderId, price, open);
         }
         return null;
     }

@@ -133,6 +133,9 @@ final class StopEntry {
                     : checkNotReached(ticket.instrument(), stops.queue(order), trigger);
         }
         if (refusal == null) {
+            refusal = entry.brackets.checkReplace(ticket.instrument(), order, price, trigger);
+        }
+        if (refusal == null) {
             order.setPrice(price);
             stops.replace(order, quantity, trigger);
             responses.stopReplaced(ticket, clientOrderId, trigger);

@@ -19,6 +19,8 @@ record LeverageTerms(int hundredths, MarginMode mode) {
 
     /** Throws {@link meridian.protocol.fix.FixFormatException} for the first field that cannot be used. */
     static LeverageTerms of(FixMessage message) {
+        // A request that names no book is for all of them.
+        require(message.has(Tag.SYMBOL) || !message.has(Tag.SECURITY_ID), Tag.SYMBOL);
         String leverage = message.laterField(Tag.LEVERAGE);
         MarginMode mode = switch (message.laterField(Tag.MARGIN_MODE)) {
             case "" -> MarginMode.Unchanged;

@@ -133,7 +133,8 @@ final class OrderTerms {
         if (replace.has(Tag.EXEC_INST)) {
             terms |= timeInForce == TimeInForce.PostOnly ? 0 : FixedTerms.bit(TimeInForce.PostOnly);
         }
-        if (replace.has(Tag.EXEC_INST) || replace.has(Tag.POSITION_EFFECT)) {
+        // A trailing stop must have an ExecInst, so that says nothing by being there.
+        if ((replace.has(Tag.EXEC_INST) && triggerKind != TriggerKind.Trailing) || replace.has(Tag.POSITION_EFFECT)) {
             terms |= isReduceOnly ? 0 : FixedTerms.REDUCE_ONLY;
         }
         return terms;

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import meridian.client.Response;
@@ -55,6 +56,9 @@ final class KeySession implements Duty {
         final long timeline;
         final long receivedNanos;
         final Outcome outcome;
+        /** False if the next call must be sent or refused with it. */
+        boolean endsRow = true;
+
         long clientOrderId;
 
         Call(UnsafeBuffer request, long timeline, long receivedNanos, Outcome outcome) {
@@ -110,11 +114,21 @@ final class KeySession implements Duty {
 
     /** It is sent only in that timeline. */
     void submit(UnsafeBuffer request, long timeline, long receivedNanos, Outcome outcome) {
+        submit(List.of(request), timeline, receivedNanos, List.of(outcome));
+    }
+
+    /** The same for a row of requests. All are sent if the last may be, and otherwise none. */
+    void submit(List<UnsafeBuffer> requests, long timeline, long receivedNanos, List<Outcome> outcomes) {
         usedNanos = clock.nanoTime();
-        if (unsent.size() + sent.size() >= MOST_WAITING) {
-            outcome.accept(null, Refusal.tooMany("a key may wait for " + MOST_WAITING + " outcomes"));
-        } else {
-            unsent.add(new Call(request, timeline, receivedNanos, outcome));
+        boolean isFull = unsent.size() + sent.size() >= MOST_WAITING;
+        for (int index = 0; index < requests.size(); index++) {
+            if (isFull) {
+                outcomes.get(index).accept(null, Refusal.tooMany("a key may wait for " + MOST_WAITING + " outcomes"));
+            } else {
+                Call call = new Call(requests.get(index), timeline, receivedNanos, outcomes.get(index));
+                call.endsRow = index == requests.size() - 1;
+                unsent.add(call);
+            }
         }
     }
 
@@ -124,10 +138,12 @@ final class KeySession implements Duty {
             sent.remove().outcome.accept(null, Refusal.unknownOutcome());
         }
         while (!unsent.isEmpty() && (isLate(unsent.element()) || (isReady() && !awaitsVenueTime(unsent.element())))) {
-            send(unsent.remove());
+            sendRow();
         }
         if (!unsent.isEmpty() && sent.isEmpty() && isReady()) {
-            send(new Call(OrderRequests.roundTrip(), presentTimeline, clock.nanoTime(), (response, refusal) -> {}));
+            unsent.addFirst(
+                    new Call(OrderRequests.roundTrip(), presentTimeline, clock.nanoTime(), (response, refusal) -> {}));
+            sendRow();
         }
         boolean hasWork = !unsent.isEmpty() || !sent.isEmpty();
         if (!hasWork && nowNanos - usedNanos > IDLE_NANOS) {
@@ -176,22 +192,39 @@ final class KeySession implements Duty {
         return clock.nanoTime() - call.receivedNanos > DEADLINE_NANOS;
     }
 
-    private void send(Call call) {
-        UnsafeBuffer request = call.request;
+    private void sendRow() {
+        Call last = unsent.element();
+        for (Iterator<Call> row = unsent.iterator(); !last.endsRow; ) {
+            last = row.next();
+        }
+        Refusal refusal = whyNot(last);
+        Call call;
+        do {
+            call = unsent.remove();
+            if (refusal == null) {
+                send(call);
+            } else {
+                call.outcome.accept(null, refusal);
+            }
+        } while (!call.endsRow);
+    }
+
+    /** Null if it may be sent. */
+    private Refusal whyNot(Call call) {
         if (isLate(call)
                 || call.timeline != presentTimeline
-                || !turn.session.hasRoomFor(request, 0, request.capacity())) {
-            call.outcome.accept(null, Refusal.notCarriedOut());
-            return;
+                || !turn.session.hasRoomFor(call.request, 0, call.request.capacity())) {
+            return Refusal.notCarriedOut();
         }
+        return OrderRequests.fitToVenueTime(call.request, turn.session.observedAt(call.receivedNanos))
+                ? null
+                : Refusal.outsideWindow(
+                        "the timestamp is far ahead of the venue's time, so this server's clock or the venue's is wrong; try another server");
+    }
+
+    private void send(Call call) {
+        UnsafeBuffer request = call.request;
         long venueNanos = turn.session.observedAt(call.receivedNanos);
-        if (!OrderRequests.fitToVenueTime(request, venueNanos)) {
-            call.outcome.accept(
-                    null,
-                    Refusal.outsideWindow(
-                            "the timestamp is far ahead of the venue's time, so this server's clock or the venue's is wrong; try another server"));
-            return;
-        }
         if (Envelope.isSheddable(request, 0, request.capacity())) {
             Envelope.setDeadline(request, 0, venueNanos + DEADLINE_NANOS);
         }

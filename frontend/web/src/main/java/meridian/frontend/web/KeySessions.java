@@ -35,22 +35,28 @@ final class KeySessions {
     /** The same for requests between which no other of the key's may come. */
     List<CompletableFuture<Response>> sendInARow(
             Key key, List<UnsafeBuffer> requests, long timeline, long receivedNanos) {
+        if (requests.isEmpty()) {
+            return List.of();
+        }
         List<CompletableFuture<Response>> outcomes = new ArrayList<>(requests.size());
-        requests.forEach(request -> outcomes.add(new CompletableFuture<>()));
+        List<KeySession.Outcome> thens = new ArrayList<>(requests.size());
         Context caller = Vertx.currentContext();
+        while (outcomes.size() < requests.size()) {
+            CompletableFuture<Response> outcome = new CompletableFuture<>();
+            KeySession.Outcome complete = completing(outcome);
+            outcomes.add(outcome);
+            thens.add(
+                    caller == null
+                            ? complete
+                            : (response, refusal) -> caller.runOnContext(turn -> complete.accept(response, refusal)));
+        }
         threads.execute(key, (loop, sessions) -> {
             Open open = sessions.get(key);
             if (open == null) {
                 open = new Open(key, loop, sessions);
                 sessions.put(key, open);
             }
-            for (int index = 0; index < requests.size(); index++) {
-                KeySession.Outcome complete = completing(outcomes.get(index));
-                KeySession.Outcome then = caller == null
-                        ? complete
-                        : (response, refusal) -> caller.runOnContext(turn -> complete.accept(response, refusal));
-                open.session.submit(requests.get(index), timeline, receivedNanos, then);
-            }
+            open.session.submit(requests, timeline, receivedNanos, thens);
             open.entry.attend();
         });
         return outcomes;

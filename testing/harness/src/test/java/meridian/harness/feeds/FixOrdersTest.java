@@ -114,6 +114,8 @@ class FixOrdersTest {
     void aTraderIsolatesAPositionAndGivesItStops() {
         try (StockTrader alice = stock(newTrader())) {
             String choice = "35=AY|895=0|903=0|55=BTC-PERP|902=";
+            alice.send("35=AY|895=0|903=0|902=byId|48=3|22=8|20002=2");
+            alice.expect("35=AZ|902=byId|905=3");
             alice.send(choice + "high|20001=500");
             alice.send(choice + "mine|20001=2.5|20002=2");
             alice.expect("35=AZ|902=high|905=3|58=InvalidLeverage", "35=AZ|902=mine|905=1|55=BTC-PERP");
@@ -121,7 +123,7 @@ class FixOrdersTest {
             alice.send("35=D|11=loss|40=3|99=50000|1385=2" + sell);
             alice.send("35=D|11=entry|55=BTC-PERP|54=1|40=1|38=0.1|68=2");
             alice.send("35=D|11=trail|40=P|18=a|211=-5000|1385=100" + sell);
-            alice.send("35=G|11=less|41=trail|40=P|18=a E|211=-5000" + sell + "|38=0.05");
+            alice.send("35=G|11=less|41=trail|40=P|18=a|211=-5000" + sell + "|38=0.05");
             alice.send("35=AY|895=0|903=0|902=all|20002=1");
             alice.send("35=D|11=exit|40=1|77=C" + sell);
             alice.expect(

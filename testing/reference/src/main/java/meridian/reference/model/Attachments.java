@@ -57,12 +57,10 @@ final class Attachments {
         } else if (request.attachedStops() > 0) {
             venue.check(
                     unclaimed.size() == request.attachedStops(), RejectReason.UnknownOrder, Case.PARENT_LACKS_A_STOP);
-            long price = order.price != 0
-                    ? order.price
-                    : order.waits() && order.distance == 0 ? order.trigger : order.instrument.mark();
+            long price = entry(order, order.price, order.trigger);
             for (Order stop : unclaimed) {
                 require(stop.instrument == order.instrument && stop.side != order.side, RejectReason.InvalidField);
-                require(!stop.queue.reaches(price, stop.trigger), RejectReason.WouldTrigger, price, stop.trigger);
+                requireShortOf(price, stop, stop.trigger);
             }
             order.attachment = Stage.PARENT;
             more = unclaimed.size() + 1;
@@ -71,6 +69,26 @@ final class Attachments {
             requireAtMost(order.position.attached.size() + more, 40, RejectReason.TooManyStops);
         }
         venue.memory.checkExtra(mostRows(rows + rowsOf(order)));
+    }
+
+    /** For any order, with the price and trigger that it would have. */
+    void checkReplace(Order order, long price, long trigger) {
+        if (order.attachment == Stage.DORMANT) {
+            requireShortOf(entry(order.parent, order.parent.price, order.parent.trigger), order, trigger);
+        } else if (order.attachment == Stage.PARENT) {
+            order.position.attached.stream()
+                    .filter(stop -> stop.parent == order)
+                    .sorted(Order.BY_ID)
+                    .forEach(stop -> requireShortOf(entry(order, price, trigger), stop, stop.trigger));
+        }
+    }
+
+    private static long entry(Order parent, long price, long trigger) {
+        return price != 0 ? price : parent.waits() && parent.distance == 0 ? trigger : parent.instrument.mark();
+    }
+
+    private static void requireShortOf(long entry, Order stop, long trigger) {
+        require(!stop.queue.reaches(entry, trigger), RejectReason.WouldTrigger, entry, trigger);
     }
 
     /** For any order that has just become open. */

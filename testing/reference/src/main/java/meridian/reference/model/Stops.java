@@ -38,6 +38,7 @@ final class Stops {
         require(order.distance == 0 || trigger == order.distance, RejectReason.InvalidField);
         venue.countIf(order.distance != 0, Case.TRAILING_STOP_REPLACED);
         checkValues(order, price, quantity, trigger);
+        venue.attachments.checkReplace(order, price, trigger);
         order.instrument.waiting.remove(order);
         order.price = price;
         order.open = quantity;

@@ -189,6 +189,9 @@ final class Trading {
         }
         long open = total - order.filled;
         boolean onlyLowers = price == order.price && open < order.open;
+        if (!onlyLowers) {
+            venue.attachments.checkReplace(order, price, 0);
+        }
         Order reserving = onlyLowers ? order : checkedInPlaceOf(order, price, open);
 
         boolean staysMaker = venue.version >= 5 && order.timeInForce == TimeInForce.PostOnly && order.crossed() != null;
