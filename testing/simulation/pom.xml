@@ -121,7 +121,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>@{argLine} -Dmeridian.miniature=true -XX:+UseParallelGC -XX:ParallelGCThreads=2 -XX:+UseTransparentHugePages -Xms2g -Xmx2g -Xmn1g</argLine>
+          <!-- Each planted bug compiles the whole venue again, and a full code cache would stop the compiler. -->
+          <argLine>@{argLine} -Dmeridian.miniature=true -XX:+UseParallelGC -XX:ParallelGCThreads=2 -XX:+UseTransparentHugePages -Xms2g -Xmx2g -Xmn1g -XX:ReservedCodeCacheSize=1g</argLine>
         </configuration>
       </plugin>
     </plugins>
