@@ -66,7 +66,8 @@ The engine allocates nothing for an entry, which `RulesTest` checks. Most of wha
 `WrongRelayTest.norDoesItStayWhereThatRelaysStreamEnds` and `SlowDiskTest.aStalledFollowerIsSentLittleAndCountsAgainOnceItsDiskIsBack` had failed under Ratis on a host that withheld most of its time.
 Each passed one run on two shared processors, in a JVM that was stopped for three quarters of the time, in spells of up to 290 ms. We did not try Ratis in that scene.
 
-The outsider's `wilder` held. So did its `members` with sequencers of both releases, each of which opened the other's disk at every start. `MixedSequencersTest` does that in the middle of a change of members too.
+The outsider's `power` held on a quiet machine. An earlier run, on full processors, had late outcomes and a late feed, and no other fault.
+Its `wilder` held, before the mends of RF1 and RF3. So did its `members` with sequencers of both releases, each of which opened the other's disk at every start. `MixedSequencersTest` does that in the middle of a change of members too.
 
 ## What we got wrong
 

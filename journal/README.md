@@ -446,6 +446,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [970](970-leads-after-the-mends-of-version-6.md) Leads after the mends of version 6
 - [1000](1000-the-age-of-a-resent-order.md) The age of a resent order
 - [1040](1040-the-sequencer-runs-its-own-raft.md) The sequencer runs its own Raft
+- [1041](1041-a-frozen-leader-is-noticed-sooner.md) A frozen leader could be noticed sooner
 - [1060](1060-independent-checks-of-the-consensus.md) Independent checks of the consensus
 - [1110](1110-what-limits-a-crash-on-one-machine.md) What limits a crash on one machine
 - [1130](1130-a-host-that-withholds-the-processors.md) A host that withholds the processors
