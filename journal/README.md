@@ -448,6 +448,10 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1040](1040-the-sequencer-runs-its-own-raft.md) The sequencer runs its own Raft
 - [1041](1041-a-frozen-leader-is-noticed-sooner.md) A frozen leader could be noticed sooner
 - [1060](1060-independent-checks-of-the-consensus.md) Independent checks of the consensus
+- [1070](1070-front-ends-compare-chain-values.md) Front ends compare the witnesses' chain values
+- [1071](1071-an-idle-core-publishes.md) An idle core publishes a small batch itself
+- [1072](1072-witnesses-still-read-relays.md) Witnesses still read the relays, which are not paced
+- [1073](1073-where-a-failover-waits.md) Where a failover waits
 - [1110](1110-what-limits-a-crash-on-one-machine.md) What limits a crash on one machine
 - [1130](1130-a-host-that-withholds-the-processors.md) A host that withholds the processors
 

@@ -11,7 +11,9 @@ import meridian.platform.net.Network;
 
 /** Threads that are events: each cycle of a duty, and each background task, runs whole at a moment of chance's choosing. */
 public final class SimulatedProcess implements Clock {
-    private static final long CYCLE_NANOS = 50_000;
+    /** A thread takes this long to wake, unless a frame from afar is what wakes it. */
+    public static final long CYCLE_NANOS = 50_000;
+
     private static final long LONGEST_UPTIME_NANOS = TimeUnit.DAYS.toNanos(1_000);
 
     private final Scheduler scheduler;
