@@ -141,6 +141,7 @@ public final class AttachedOrders extends OrderAttribute {
         return STAGES[getInt(row, STAGE) - 1];
     }
 
+    @SuppressWarnings("EnumOrdinal") // Snapshots hold the stages by their places.
     public void setStage(int row, Stage stage) {
         set(row, STAGE, stage.ordinal() + 1L);
     }

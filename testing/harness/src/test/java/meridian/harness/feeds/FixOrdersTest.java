@@ -112,6 +112,16 @@ class FixOrdersTest {
 
     @Test
     void aTraderIsolatesAPositionAndGivesItStops() {
+        // No feed runs here, so the example's prices may have aged.
+        var book = cluster.venue()
+                .query(venue -> venue.reference())
+                .instrument("BTC-PERP")
+                .orElseThrow();
+        try (OperatorClient operator = cluster.venue().operator()) {
+            operator.setFeeds(book.id(), List.of(), 0).join();
+            operator.indexPrice(book.id(), book.indexPrice()).join();
+        }
+
         try (StockTrader alice = stock(newTrader())) {
             String choice = "35=AY|895=0|903=0|55=BTC-PERP|902=";
             alice.send("35=AY|895=0|903=0|902=byId|48=3|22=8|20002=2");
