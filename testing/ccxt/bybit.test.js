@@ -100,7 +100,7 @@ async function aStopThatWouldTriggerHasTheCodeOfItsDirection() {
 async function aWrongTopicIsNamedAndSpoilsNoOther() {
   const [depth, best] = ['orderbook.50.ETH-USD', 'orderbook.1.ETH-USD'];
   const stream = await listen('public/spot');
-  assert.match((await stream.ask('subscribe', depth, 'kline.1.ETH-USD', best)).ret_msg, /^kline\.1\.ETH-USD: /);
+  assert.match((await stream.ask('subscribe', depth, 'kline.2.ETH-USD', best)).ret_msg, /^kline\.2\.ETH-USD: /);
   await stream.ask('subscribe', depth);
   await eventually(() => assert.deepEqual(stream.of(depth).map(({ type, cts }) => [type, cts > 0]), Array(2).fill(['snapshot', true])));
   await eventually(() => assert.ok(stream.of(best).length > 1)); // Nothing has changed.

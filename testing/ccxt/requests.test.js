@@ -80,8 +80,7 @@ async function noParameterOfAReadIsIgnored() {
   const all = [undefined, undefined, undefined];
   await assertRefused([
     ['execType', () => trader.fetchMyLiquidations(PERPETUAL)],
-    ['execType', () => trader.fetchFundingHistory(PERPETUAL)],
-    ['type', () => trader.fetchLedger(...all, { type: 'SETTLEMENT' })],
+    ['type', () => trader.fetchLedger(...all, { type: 'TRADE' })],
     ['until', () => trader.fetchLedger(...all, { until: 1 })],
     ['openOnly', () => trader.fetchOpenOrders(...all, { openOnly: 1 })],
     ['settleCoin', () => trader.fetchPositions(undefined, { settleCoin: 'USDC' })],

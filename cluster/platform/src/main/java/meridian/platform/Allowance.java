@@ -14,8 +14,13 @@ public final class Allowance {
         return nowNanos - spentUntilNanos >= 0;
     }
 
+    /** Is negative while it is overdrawn. */
+    public long leftNanos(long nowNanos) {
+        return Math.min(nowNanos - spentUntilNanos, burstNanos);
+    }
+
     /** It may overdraw, which later uses then wait for. */
     public void spend(long costNanos, long nowNanos) {
-        spentUntilNanos = nowNanos - Math.min(nowNanos - spentUntilNanos, burstNanos) + costNanos;
+        spentUntilNanos = nowNanos - leftNanos(nowNanos) + costNanos;
     }
 }

@@ -12,6 +12,7 @@ import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import meridian.client.Decimals;
 import meridian.client.query.AccountStatement;
+import meridian.client.query.FeeTier;
 import meridian.client.query.OwnOrder;
 import meridian.client.query.ReferenceData;
 import meridian.history.read.AccountHistory;
@@ -245,16 +246,62 @@ final class AccountDocuments {
         return account.leverages().stream().mapToLong(figure).sum();
     }
 
-    private static JsonObject coin(AccountStatement account, ReferenceData.Asset asset) {
-        AccountStatement.Balance held = account.balances().stream()
+    static JsonObject feeRates(AccountStatement account, Market market) {
+        int maker = account.feeTier()
+                .map(market.isSpot() ? FeeTier::spotMakerRate : FeeTier::perpetualMakerRate)
+                .orElse(Integer.MAX_VALUE);
+        int taker = account.feeTier()
+                .map(market.isSpot() ? FeeTier::spotTakerRate : FeeTier::perpetualTakerRate)
+                .orElse(Integer.MAX_VALUE);
+        return JsonObject.of("symbol", market.symbol())
+                .put(
+                        "makerFeeRate",
+                        Documents.feeRate(Math.min(maker, market.listing().makerFeeRate())))
+                .put(
+                        "takerFeeRate",
+                        Documents.feeRate(Math.min(taker, market.listing().takerFeeRate())));
+    }
+
+    static long free(AccountStatement account, ReferenceData.Asset asset) {
+        AccountStatement.Balance held = balance(account, asset);
+        return Math.max(0, asset.id() == MARGIN_ASSET ? account.free() : held.balance() - held.holds());
+    }
+
+    private static AccountStatement.Balance balance(AccountStatement account, ReferenceData.Asset asset) {
+        return account.balances().stream()
                 .filter(balance -> balance.assetId() == asset.id())
                 .findFirst()
                 .orElse(new AccountStatement.Balance(asset.id(), 0, 0));
-        long free = Math.max(0, asset.id() == MARGIN_ASSET ? account.free() : held.balance() - held.holds());
+    }
+
+    /** Bots take {@code locked} and the initial margins off the balance, so those add up to what is not free. Orders have no margin apart from positions. */
+    private static JsonObject coin(AccountStatement account, ReferenceData.Asset asset) {
+        LongFunction<String> amount = atoms -> Decimals.format(atoms, asset.decimals());
+        boolean isMargin = asset.id() == MARGIN_ASSET;
+        long balance = balance(account, asset).balance();
+        long free = free(account, asset);
+        long used = Math.max(0, balance - free);
+        long unrealised = isMargin
+                ? account.positions().stream()
+                        .mapToLong(AccountStatement.Position::unrealised)
+                        .sum()
+                : 0;
+        long initial = isMargin
+                ? Math.min(
+                        used, account.initialMargin() + inIsolation(account, AccountStatement.Leverage::initialMargin))
+                : 0;
+        long maintenance = isMargin
+                ? account.maintenanceMargin() + inIsolation(account, AccountStatement.Leverage::maintenanceMargin)
+                : 0;
         return JsonObject.of("coin", asset.symbol())
-                .put("walletBalance", Decimals.format(held.balance(), asset.decimals()))
-                .put("locked", Decimals.format(Math.max(0, held.balance() - free), asset.decimals()))
-                .put("availableToWithdraw", Decimals.format(free, asset.decimals()));
+                .put("walletBalance", amount.apply(balance))
+                .put("equity", amount.apply(balance + unrealised))
+                .put("unrealisedPnl", amount.apply(unrealised))
+                .put("locked", amount.apply(used - initial))
+                .put("totalOrderIM", amount.apply(0))
+                .put("totalPositionIM", amount.apply(initial))
+                .put("totalPositionMM", amount.apply(maintenance))
+                .put("availableToWithdraw", amount.apply(free));
     }
 
     private static String stopOrderType(OrderState.Terms stop) {
@@ -286,7 +333,7 @@ final class AccountDocuments {
         };
     }
 
-    private static String average(Market market, BigDecimal value, long quantity) {
+    static String average(Market market, BigDecimal value, long quantity) {
         return quantity == 0
                 ? ""
                 : value.divide(BigDecimal.valueOf(quantity), AVERAGE_DECIMALS, RoundingMode.HALF_EVEN)

@@ -8,8 +8,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import meridian.client.Decimals;
 import meridian.client.query.AccountStatement;
 import meridian.client.query.GuestQueries;
+import meridian.client.query.ReferenceData;
 import meridian.client.query.SessionTerms;
 import meridian.protocol.sbe.MarginMode;
 
@@ -38,13 +40,16 @@ record AccountEndpoints(
 
     Optional<Endpoint> at(String path) {
         Endpoint endpoint = switch (path) {
-            // These three tell of no loss. ccxt asks them by itself, and keeps a failure to load its markets.
+            // These tell of no loss. ccxt asks the first three by itself, and keeps a failure to load its markets.
             case "/v5/user/query-api" ->
                 (reader, query) -> queries.ask(reader.key(), venue -> rights(reader.key(), venue));
             case "/v5/account/info" ->
                 (reader, query) ->
                         queries.ask(reader.key(), venue -> kindOf(reader.key().shownAccount(venue)));
             case "/v5/asset/coin/query-info" -> (reader, query) -> queries.ask(reader.key(), this::coins);
+            case "/v5/account/fee-rate" ->
+                (reader, query) -> queries.ask(
+                        reader.key(), venue -> feeRates(query, reader.key().shownAccount(venue)));
             case "/v5/account/wallet-balance" ->
                 (reader, query) -> read(
                         reader,
@@ -55,10 +60,26 @@ record AccountEndpoints(
                         reader,
                         false,
                         (venue, ids) -> positions(query, reader.key().shownAccount(venue)));
+            case "/v5/account/withdrawal" ->
+                (reader, query) -> read(
+                        reader,
+                        false,
+                        (venue, ids) -> withdrawable(query, reader.key().shownAccount(venue)));
+            case "/v5/position/closed-pnl" ->
+                (reader, query) -> past(reader, false, past -> new RealisedMoney(past, query).closes());
             case "/v5/order/realtime" -> this::orders;
             case "/v5/order/history" -> (reader, query) -> past(reader, false, past -> past.endedOrders(query));
-            case "/v5/execution/list" -> (reader, query) -> past(reader, true, past -> past.fills(query));
-            case "/v5/account/transaction-log" -> (reader, query) -> past(reader, false, past -> past.ledger(query));
+            case "/v5/execution/list" ->
+                (reader, query) -> query.text("execType", "").equals("Funding")
+                        ? past(reader, false, past -> new RealisedMoney(past, query).fundingAsExecutions())
+                        : past(reader, true, past -> past.fills(query));
+            case "/v5/account/transaction-log" ->
+                (reader, query) -> past(
+                        reader,
+                        false,
+                        past -> query.has("type")
+                                ? new RealisedMoney(past, query).fundingAsEntries()
+                                : past.ledger(query));
             default -> null;
         };
         return Optional.ofNullable(endpoint);
@@ -167,6 +188,26 @@ record AccountEndpoints(
                             .toList());
         }
         return JsonObject.of("list", List.of(wallet));
+    }
+
+    private JsonObject withdrawable(Query query, AccountStatement account) {
+        JsonObject amounts = new JsonObject();
+        for (String coin : query.text("coinName").split(",", -1)) {
+            ReferenceData.Asset asset = markets.asset(coin);
+            amounts.put(asset.symbol(), Decimals.format(AccountDocuments.free(account, asset), asset.decimals()));
+        }
+        return JsonObject.of(
+                "availableWithdrawal", amounts.iterator().next().getValue(), "availableWithdrawalMap", amounts);
+    }
+
+    private JsonObject feeRates(Query query, AccountStatement account) {
+        query.byDefault("category", "linear");
+        return JsonObject.of(
+                "list",
+                markets.chosenBy(query).stream()
+                        .filter(market -> !market.isDelisted())
+                        .map(market -> AccountDocuments.feeRates(account, market))
+                        .toList());
     }
 
     private JsonObject positions(Query query, AccountStatement account) {

@@ -28,7 +28,7 @@ record AccountPast(Markets markets, HistoryAccess.Visit history, Ids ids, Accoun
     private static final int LEDGER_NUMBERS = PLACE_NUMBERS + 1;
 
     @FunctionalInterface
-    private interface Question<T> {
+    interface Question<T> {
         T ask(AccountHistory past) throws SQLException;
     }
 
@@ -169,7 +169,7 @@ record AccountPast(Markets markets, HistoryAccess.Visit history, Ids ids, Accoun
         return read(0, question);
     }
 
-    private <T> T read(long leastSequence, Question<T> question) {
+    <T> T read(long leastSequence, Question<T> question) {
         return history.read(
                 leastSequence, sql -> question.ask(new AccountHistory(sql, account.accountId(), markets::valueOf)));
     }
@@ -181,17 +181,17 @@ record AccountPast(Markets markets, HistoryAccess.Visit history, Ids ids, Accoun
                         order, markets.withId(order.terms().instrumentId()), names));
     }
 
-    private Ids idsOf(Stream<OrderState.Id> orders) {
+    Ids idsOf(Stream<OrderState.Id> orders) {
         List<OrderState.Id> doubtful =
                 orders.filter(ids::mayBeForgotten).distinct().toList();
         return doubtful.isEmpty() ? ids : new Ids(ids.timelines(), read(past -> past.acceptances(doubtful)));
     }
 
-    private AccountHistory.Books books(Query query) {
+    AccountHistory.Books books(Query query) {
         return new AccountHistory.Books(markets.idsFor(query));
     }
 
-    private Page page(Query query) {
+    Page page(Query query) {
         long fromNanos = MILLISECONDS.toNanos(query.millis("startTime", 0));
         long[] place = ids.cursorIn(query, PLACE_NUMBERS).orElse(new long[] {endNanos(query), 0});
         return new Page(
@@ -205,7 +205,7 @@ record AccountPast(Markets markets, HistoryAccess.Visit history, Ids ids, Accoun
         return query.has("endTime") ? MILLISECONDS.toNanos(query.millis("endTime", 0) + 1) - 1 : Long.MAX_VALUE;
     }
 
-    private String cursor(Optional<Page> next, LongStream more) {
+    String cursor(Optional<Page> next, LongStream more) {
         return next.map(page -> ids.cursor(LongStream.concat(LongStream.of(page.throughNanos(), page.skipped()), more)))
                 .orElse("");
     }

@@ -1,5 +1,6 @@
 package meridian.frontend.web;
 
+import io.vertx.core.MultiMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,18 @@ final class Caller {
             throw Refusal.tooMany(who + " may make " + requestsPerSecond + " requests a second, and fewer large ones");
         }
         allowance.spend(TimeUnit.SECONDS.toNanos(1) / requestsPerSecond, System.nanoTime());
+    }
+
+    /** Bybit's headers count by the second, so they leave out what has been saved up for a burst. */
+    synchronized void tellLimit(MultiMap headers) {
+        long leftNanos = Math.min(allowance.leftNanos(System.nanoTime()), TimeUnit.SECONDS.toNanos(1));
+        headers.set("X-Bapi-Limit", Integer.toString(requestsPerSecond))
+                .set(
+                        "X-Bapi-Limit-Status",
+                        Long.toString(Math.max(0, leftNanos) * requestsPerSecond / TimeUnit.SECONDS.toNanos(1)))
+                .set(
+                        "X-Bapi-Limit-Reset-Timestamp",
+                        Long.toString(System.currentTimeMillis() + Documents.millis(Math.max(0, -leftNanos))));
     }
 
     synchronized void onAnswered(long bytes) {

@@ -11,9 +11,10 @@ import meridian.history.read.MarketHistory;
 import meridian.history.rows.Candles;
 
 /** The oldest or the newest candles between the starts of two periods, which are given in milliseconds. */
-record CandlePage(Interval interval, long start, long before, int limit, boolean oldest) {
+record CandlePage(Interval interval, long start, long before, int limit, boolean oldest, boolean ofMarks) {
     /** It jumps from one traded minute to the next, so periods without a trade cost nothing. */
-    NavigableMap<Long, Candles.Candle> read(MarketHistory past) throws SQLException {
+    NavigableMap<Long, Candles.Candle> read(MarketHistory book) throws SQLException {
+        MarketHistory past = ofMarks ? book.withCandlesOfMarks() : book;
         NavigableMap<Long, Candles.Candle> found = new TreeMap<>();
         long from = MILLISECONDS.toNanos(start);
         long until = MILLISECONDS.toNanos(before);

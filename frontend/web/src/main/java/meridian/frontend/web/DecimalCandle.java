@@ -40,8 +40,9 @@ record DecimalCandle(
                 turnover.add(other.turnover));
     }
 
-    List<String> row(long startMillis) {
+    List<String> row(long startMillis, boolean withAmounts) {
         return Stream.of(BigDecimal.valueOf(startMillis), open, high, low, close, volume, turnover)
+                .limit(withAmounts ? 7 : 5)
                 .map(BigDecimal::toPlainString)
                 .toList();
     }

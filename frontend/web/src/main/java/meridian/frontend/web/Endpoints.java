@@ -8,12 +8,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The result of each REST request. */
-record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAccess history) {
+record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAccess history, Executor candleStreams) {
     private static final int MOST_ENTRIES = 1_000;
     private static final int USUAL_ENTRIES = 200;
 
@@ -26,8 +27,10 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
             case "/v5/market/instruments-info" -> new Endpoint(false, this::instruments);
             case "/v5/market/tickers" -> new Endpoint(false, this::tickers);
             case "/v5/market/orderbook" -> new Endpoint(false, this::book);
+            case "/v5/market/risk-limit" -> new Endpoint(false, this::riskLimits);
             case "/v5/market/recent-trade" -> new Endpoint(true, this::trades);
-            case "/v5/market/kline" -> new Endpoint(true, this::candles);
+            case "/v5/market/kline" -> new Endpoint(true, query -> candles(query, false));
+            case "/v5/market/mark-price-kline" -> new Endpoint(true, query -> candles(query, true));
             case "/v5/market/funding/history" -> new Endpoint(true, this::fundings);
             default -> throw Refusal.unknownPath();
         };
@@ -48,6 +51,15 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
                 .map(Documents::instrument)
                 .toList();
         return list(query, query.whole(instruments, MOST_ENTRIES).stream()).put("nextPageCursor", "");
+    }
+
+    private JsonObject riskLimits(Query query) {
+        return list(
+                        query,
+                        chosen(query)
+                                .filter(market -> !market.isSpot() && !market.isDelisted())
+                                .flatMap(PositionMargins::riskLimits))
+                .put("nextPageCursor", "");
     }
 
     private JsonObject tickers(Query query) {
@@ -82,7 +94,11 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
     }
 
     /** The newest candles of the range, or the oldest if it has only a start. A period without a trade does not count. */
-    private JsonObject candles(Query query) {
+    private JsonObject candles(Query query, boolean ofMarks) {
+        if (ofMarks) {
+            query.byDefault("category", "linear");
+            query.allow("category", "linear");
+        }
         Interval interval = Interval.named(query.text("interval"));
         int limit = query.limit(USUAL_ENTRIES, MOST_ENTRIES);
         boolean oldest = query.has("start") && !query.has("end");
@@ -91,14 +107,14 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
         // A page of old candles that has no gap need not wait for a history that is behind.
         long firstBefore = oldest ? Math.min(before, interval.start(start, limit)) : before;
         NavigableMap<Long, DecimalCandle> periods =
-                candles(query, new CandlePage(interval, start, firstBefore, limit, oldest));
+                candles(query, new CandlePage(interval, start, firstBefore, limit, oldest, ofMarks));
         if (periods.size() < limit && firstBefore < before) {
-            periods = candles(query, new CandlePage(interval, start, before, limit, oldest));
+            periods = candles(query, new CandlePage(interval, start, before, limit, oldest, ofMarks));
         }
         return list(
                         query,
                         periods.descendingMap().entrySet().stream()
-                                .map(period -> period.getValue().row(period.getKey())))
+                                .map(period -> period.getValue().row(period.getKey(), !ofMarks)))
                 .put("symbol", query.text("symbol").toUpperCase(Locale.ROOT));
     }
 

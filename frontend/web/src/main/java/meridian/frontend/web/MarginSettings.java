@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.RejectionText;
-import meridian.client.Response;
 import meridian.protocol.sbe.MarginMode;
 import meridian.protocol.sbe.SetLeverageEncoder;
 import meridian.protocol.sbe.Side;
@@ -40,7 +39,7 @@ record MarginSettings(Trading trading, Trading.Instruction instruction) {
         fields().allow("category", "linear");
         List.of("coin", "symbol").forEach(scope -> fields().text(scope, ""));
         fields().refuseUnread();
-        return send(new byte[0], RejectionText.IN_UNITS);
+        return trading.sendSetting(instruction, new byte[0], RejectionText.IN_UNITS);
     }
 
     private int leverage(String ofBuys, String ofSells) {
@@ -60,25 +59,12 @@ record MarginSettings(Trading trading, Trading.Instruction instruction) {
                                 .leverage(leverage)
                                 .marginMode(mode))
                 .byteArray();
-        return send(
+        return trading.sendSetting(
+                instruction,
                 request,
                 market == null
                         ? RejectionText.IN_UNITS
                         : RejectionText.forOrder(trading.markets().reference(), market.id(), Side.Buy));
-    }
-
-    private CompletableFuture<JsonObject> send(byte[] request, RejectionText notation) {
-        Ids ids = trading.markets().ids();
-        return trading.send(
-                        instruction,
-                        OrderRequests.once(instruction.signed().orElseThrow(), request),
-                        ids.timelines().present())
-                .thenApply(outcome -> {
-                    if (outcome instanceof Response.Rejected rejection) {
-                        throw Rejections.of(rejection, notation, ids);
-                    }
-                    return new JsonObject();
-                });
     }
 
     private Query fields() {

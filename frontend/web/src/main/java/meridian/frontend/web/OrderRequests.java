@@ -89,7 +89,7 @@ final class OrderRequests {
 
     /** @param isAboveMarket judges the trigger of a stop that {@link #lacksDirection} */
     static UnsafeBuffer create(Query order, Market market, String tag, LongPredicate isAboveMarket) {
-        Stream.of("positionIdx", "isLeverage").forEach(name -> order.allow(name, "0", "false"));
+        Stream.of("positionIdx", "position_idx", "isLeverage").forEach(name -> order.allow(name, "0", "false"));
         Side side = order.choice("side", SIDES);
         boolean isMarket = order.choice("orderType", TYPES) == OrderType.Market;
         TimeInForce life = order.choice("timeInForce", TIMES_IN_FORCE, TimeInForce.GoodTillCancel);
@@ -99,7 +99,9 @@ final class OrderRequests {
         if (byAmount && (!isSpotMarketBuy || triggerPrice != 0)) {
             throw Refusal.badParameter("marketUnit must be baseCoin, except for a market buy on spot that is no stop");
         }
-        if (isMarket) {
+        if (isMarket && market.isSpot()) {
+            order.text("price", ""); // Hummingbot sends one, and Bybit ignores it.
+        } else if (isMarket) {
             order.allow("price", "0");
         }
         boolean closesOnTrigger = order.choice("closeOnTrigger", FLAGS, false);

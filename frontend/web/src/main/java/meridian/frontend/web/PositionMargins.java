@@ -3,6 +3,9 @@ package meridian.frontend.web;
 import io.vertx.core.json.JsonObject;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import meridian.client.Decimals;
 import meridian.client.query.AccountStatement;
 import meridian.client.query.ReferenceData;
 import meridian.protocol.sbe.MarginMode;
@@ -25,6 +28,24 @@ final class PositionMargins {
 
     static String leverageAt(long initialBps) {
         return hundredths(100L * BPS / initialBps);
+    }
+
+    /** The book's tiers, which go by quantity, at what they are worth at its mark. */
+    static Stream<JsonObject> riskLimits(Market market) {
+        ReferenceData.Instrument book = market.listing();
+        long last = Math.min(HIGHEST_TIER, (book.maxQuantity() - 1) / book.tierQuantity());
+        return LongStream.rangeClosed(0, last)
+                .mapToObj(tier -> JsonObject.of(
+                                "id", tier + 1, "symbol", market.symbol(), "isLowestRisk", tier == 0 ? 1 : 0)
+                        .put(
+                                "riskLimitValue",
+                                market.value(
+                                        book.markPrice(),
+                                        tier == last ? book.maxQuantity() : (tier + 1) * book.tierQuantity()))
+                        .put("initialMargin", Decimals.format(initialBps(book, tier), 4))
+                        .put("maintenanceMargin", Decimals.format(maintenanceBps(book, tier), 4))
+                        .put("maxLeverage", leverageAt(initialBps(book, tier)))
+                        .put("mmDeduction", "0"));
     }
 
     static JsonObject of(AccountStatement.Position position, AccountStatement account, Market market, long mark) {

@@ -12,7 +12,7 @@ record PrivateApi(
         Keyring keyring, Trading trading, AccountEndpoints accounts, KeyQueries queries, AccountStreams streams) {
 
     static boolean takesPost(String path) {
-        return Trading.POSTS.containsKey(path);
+        return Trading.POSTS.containsKey(path) || Batch.OPERATIONS.containsKey(path);
     }
 
     CompletableFuture<JsonObject> post(HttpServerRequest request, byte[] body, Caller address) {
@@ -24,7 +24,13 @@ record PrivateApi(
             address.admit();
             throw refusal;
         }
-        signed.key().payer(address).admit();
+        Caller payer = signed.key().payer(address);
+        payer.admit();
+        String batched = Batch.OPERATIONS.get(request.path());
+        if (batched != null) {
+            return new Batch(trading, signed, sender(request), payer, receivedNanos)
+                    .carryOut(batched, JsonText.object(body));
+        }
         return Trading.POSTS
                 .get(request.path())
                 .apply(

@@ -112,6 +112,13 @@ final class Query {
         }
     }
 
+    /** Gives a parameter that has been left out a value, which must then be read. */
+    void byDefault(String name, String value) {
+        if (!has(name)) {
+            add(name, value);
+        }
+    }
+
     /** That does not count as reading it. */
     boolean has(String name) {
         return byName.containsKey(name);

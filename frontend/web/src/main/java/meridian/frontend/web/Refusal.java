@@ -115,6 +115,11 @@ final class Refusal extends RuntimeException {
         return this;
     }
 
+    /** Where there can be no status 503, only this code has ccxt treat an error as one that passes. */
+    int codeWithoutStatus() {
+        return retCode == NO_CODE ? TOO_MANY : retCode;
+    }
+
     boolean leavesOutcomeUnknown() {
         return retCode == UNKNOWN_OUTCOME;
     }

@@ -17,7 +17,7 @@ import meridian.history.read.MarketHistory;
 /** One stream of one book. Each message is written once for all its subscribers. */
 abstract class Topic {
     private static final Pattern NAME =
-            Pattern.compile("(publicTrade|tickers|orderbook\\.(1|50|200|1000))\\.([A-Z0-9_-]+)");
+            Pattern.compile("(publicTrade|tickers|orderbook\\.(1|50|200|1000)|kline\\.(\\w+))\\.([A-Z0-9_-]+)");
 
     final String name;
     final Market market;
@@ -34,14 +34,17 @@ abstract class Topic {
         Matcher parts = NAME.matcher(name);
         if (!parts.matches()) {
             throw Refusal.badParameter(
-                    "a topic is publicTrade.SYMBOL, tickers.SYMBOL, or orderbook.DEPTH.SYMBOL with a depth of 1, 50, 200 or 1000");
+                    "a topic is publicTrade.SYMBOL, tickers.SYMBOL, kline.INTERVAL.SYMBOL, or orderbook.DEPTH.SYMBOL with a depth of 1, 50, 200 or 1000");
         }
-        Market market = venue.markets().find(category, parts.group(3));
+        Market market = venue.markets().find(category, parts.group(4));
         LiveBook book = venue.books().forStream(market);
         return switch (parts.group(1)) {
             case "publicTrade" -> new Trades(name, market, book, venue.markets());
             case "tickers" -> new Ticker(name, market, book, venue);
-            default -> new Depth(name, market, book, Integer.parseInt(parts.group(2)));
+            default ->
+                parts.group(2) != null
+                        ? new Depth(name, market, book, Integer.parseInt(parts.group(2)))
+                        : new CandleTopic(name, market, book, parts.group(3), venue);
         };
     }
 

@@ -67,9 +67,7 @@ final class TradeConversation extends Conversation {
                         .encode()),
                 failure -> {
                     Refusal refusal = Refusal.of(failure);
-                    // Here there is no status 503, and only this code has ccxt treat an error as one that passes.
-                    int retCode = refusal.retCode == Refusal.NO_CODE ? Refusal.TOO_MANY : refusal.retCode;
-                    send(answer.put("retCode", retCode)
+                    send(answer.put("retCode", refusal.codeWithoutStatus())
                             .put("retMsg", refusal.getMessage())
                             .put("data", refusal.result)
                             .encode());

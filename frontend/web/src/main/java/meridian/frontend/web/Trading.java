@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -15,6 +16,7 @@ import meridian.client.RejectionText;
 import meridian.client.Response;
 import meridian.client.query.OwnOrder;
 import meridian.protocol.sbe.Attachment;
+import meridian.protocol.sbe.CancelAfterEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -27,6 +29,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
             Map.entry("/v5/order/amend", (trading, change) -> trading.carryOut("amend", change)),
             Map.entry("/v5/order/cancel", (trading, cancel) -> trading.carryOut("cancel", cancel)),
             Map.entry("/v5/order/cancel-all", (trading, cancel) -> new CancelAll(trading, cancel).run()),
+            Map.entry("/v5/order/disconnected-cancel-all", Trading::setCancelTimer),
             Map.entry("/v5/position/trading-stop", (trading, stops) -> new TradingStop(trading, stops).run()),
             Map.entry(
                     "/v5/position/set-leverage",
@@ -44,6 +47,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
     private static final long LOOK_UP_NANOS = KeySession.DEADLINE_NANOS * 2 / 3;
 
     private static final long FRESH_MILLIS = 1_000;
+    private static final long LONGEST_TIMER_SECONDS = 600;
 
     /**
      * @param signed empty if the request has no signature of its own
@@ -259,6 +263,34 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
 
     CompletableFuture<Response> send(Instruction instruction, UnsafeBuffer request, long timeline) {
         return sessions.send(instruction.key(), request, timeline, instruction.receivedNanos());
+    }
+
+    /** For a signed request whose outcome is {@code Done}. */
+    CompletableFuture<JsonObject> sendSetting(Instruction instruction, byte[] request, RejectionText notation) {
+        Ids ids = markets.ids();
+        return send(
+                        instruction,
+                        OrderRequests.once(instruction.signed().orElseThrow(), request),
+                        ids.timelines().present())
+                .thenApply(outcome -> {
+                    if (outcome instanceof Response.Rejected rejection) {
+                        throw Rejections.of(rejection, notation, ids);
+                    }
+                    return new JsonObject();
+                });
+    }
+
+    private CompletableFuture<JsonObject> setCancelTimer(Instruction instruction) {
+        Query fields = instruction.fields();
+        fields.allow("product", "SPOT", "DERIVATIVES");
+        fields.text("timeWindow");
+        int millis = (int) TimeUnit.SECONDS.toMillis(fields.number("timeWindow", 0, 0, LONGEST_TIMER_SECONDS));
+        fields.refuseUnread();
+        return sendSetting(
+                instruction,
+                OrderRequests.encode(new CancelAfterEncoder(), timer -> timer.millis(millis))
+                        .byteArray(),
+                RejectionText.IN_UNITS);
     }
 
     private CompletableFuture<Response> sendOnce(Instruction instruction, UnsafeBuffer request, Ids ids) {

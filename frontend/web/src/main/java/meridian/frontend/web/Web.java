@@ -43,7 +43,11 @@ public final class Web implements AutoCloseable {
         Markets markets = new Markets(settings.venue());
         HistoryAccess history = new HistoryAccess(settings, markets, accountHistoryThreads);
         endpoints = new Endpoints(
-                markets, new LiveBooks(settings.venue(), markets), new Tickers(markets, history), history);
+                markets,
+                new LiveBooks(settings.venue(), markets),
+                new Tickers(markets, history),
+                history,
+                new Turns<String>(1).of("candles", historyThreads));
         queryPorts = new QueryPorts(settings.venue());
         orderThreads = keyThreads(settings, SERVERS_PER_ORDER_THREAD);
         streamThreads = keyThreads(settings, SERVERS_PER_STREAM_THREAD);

@@ -134,7 +134,11 @@ final class WebServer extends VerticleBase {
                 readBody(request, caller);
                 return;
             }
-            caller.admit();
+            try {
+                caller.admit();
+            } finally {
+                caller.tellLimit(request.response().headers());
+            }
             if (!request.method().equals(HttpMethod.GET) || hasBody(request)) {
                 throw Refusal.unknownPath();
             }
@@ -242,6 +246,8 @@ final class WebServer extends VerticleBase {
     }
 
     private Future<Void> answer(HttpServerRequest request, int retCode, String retMsg, JsonObject result) {
+        Object codes = result.remove(Batch.CODES);
+        JsonObject summary = endpoints.markets().timelineSummary();
         return request.response()
                 .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
                 .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
@@ -253,7 +259,7 @@ final class WebServer extends VerticleBase {
                                 "result",
                                 result,
                                 "retExtInfo",
-                                endpoints.markets().timelineSummary(),
+                                codes == null ? summary : summary.copy().put("list", codes),
                                 "time",
                                 System.currentTimeMillis())
                         .toBuffer());

@@ -90,6 +90,9 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
             long proceeds,
             Long notional) {}
 
+    /** @param funding what the account paid with the fill */
+    public record Settled(Fill fill, long funding) {}
+
     /** Instrument and execution are 0 for a transfer. */
     public record Entry(
             long sequence, long timeNanos, String kind, int assetId, long amount, int instrumentId, long executionId) {}
@@ -239,6 +242,42 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
                 page.throughNanos(),
                 page.limit(),
                 page.skipped());
+    }
+
+    /** Fills without their tags: all of them, or those that have paid or received funding. */
+    public List<Settled> settled(Books books, boolean onlyWithFunding, long throughSequence, Page page)
+            throws SQLException {
+        return sql.list(
+                "select * from fills where account_id = ? and time_nanos between ? and ? and sequence <= ? and %s %s order by time_nanos desc, execution_id desc limit ? offset ?"
+                        .formatted(books.condition(), onlyWithFunding ? "and funding <> 0" : ""),
+                row -> new Settled(fill(row, ""), row.getLong("funding")),
+                accountId,
+                page.fromNanos(),
+                page.throughNanos(),
+                throughSequence,
+                page.limit(),
+                page.skipped());
+    }
+
+    /**
+     * By instrument, what a fill and those after it have added to the positions.
+     *
+     * @param end the first that does not count, or null
+     */
+    public Map<Integer, Long> bought(Fill first, Fill end, long throughSequence) throws SQLException {
+        Map<Integer, Long> bought = new HashMap<>();
+        sql.forEach(
+                """
+                select instrument_id, sum(case when side = 'Buy' then quantity else -quantity end) from fills
+                where account_id = ? and time_nanos between ? and ? and execution_id >= ? and execution_id < ? and sequence <= ? group by instrument_id""",
+                row -> bought.put(row.getInt(1), row.getLong(2)),
+                accountId,
+                first.timeNanos(),
+                end == null ? Long.MAX_VALUE : end.timeNanos(),
+                first.executionId(),
+                end == null ? Long.MAX_VALUE : end.executionId(),
+                throughSequence);
+        return bought;
     }
 
     /** @param assetId 0 for all */

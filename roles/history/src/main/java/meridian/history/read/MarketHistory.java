@@ -13,8 +13,17 @@ import meridian.history.rows.Candles;
 import meridian.history.sql.Sql;
 import meridian.protocol.sbe.Side;
 
-/** One book's public past. It reads only {@code trades}, {@code candles} and {@code fundings}, which name no account. */
-public record MarketHistory(Sql sql, int instrumentId) {
+/** One book's public past. It reads only {@code trades}, the candles and {@code fundings}, which name no account. */
+public record MarketHistory(Sql sql, int instrumentId, boolean hasCandlesOfMarks) {
+    public MarketHistory(Sql sql, int instrumentId) {
+        this(sql, instrumentId, false);
+    }
+
+    /** The same, but each update of the mark stands for a trade in its candles. */
+    public MarketHistory withCandlesOfMarks() {
+        return new MarketHistory(sql, instrumentId, true);
+    }
+
     public record Trade(long sequence, long timeNanos, long executionId, long price, long quantity, Side makerSide) {}
 
     /** @param change of the funding index, in millionths of a price unit */
@@ -60,7 +69,8 @@ public record MarketHistory(Sql sql, int instrumentId) {
     public Optional<Long> tradedMinute(long fromNanos, long beforeNanos, boolean first) throws SQLException {
         return sql
                 .list(
-                        "select time_nanos from candles where instrument_id = ? and time_nanos >= ? and time_nanos < ? order by time_nanos "
+                        "select time_nanos from " + candleTable()
+                                + " where instrument_id = ? and time_nanos >= ? and time_nanos < ? order by time_nanos "
                                 + (first ? "asc" : "desc") + " limit 1",
                         row -> row.getLong(1),
                         instrumentId,
@@ -75,13 +85,18 @@ public record MarketHistory(Sql sql, int instrumentId) {
             long fromNanos, long beforeNanos, Function<Long, Long> startOfPeriod) throws SQLException {
         NavigableMap<Long, Candles.Candle> periods = new TreeMap<>();
         sql.forEach(
-                "select * from candles where instrument_id = ? and time_nanos >= ? and time_nanos < ? order by time_nanos",
+                "select * from " + candleTable()
+                        + " where instrument_id = ? and time_nanos >= ? and time_nanos < ? order by time_nanos",
                 row -> periods.merge(
                         startOfPeriod.apply(row.getLong("time_nanos")), candle(row), Candles.Candle::followedBy),
                 instrumentId,
                 fromNanos,
                 beforeNanos);
         return periods;
+    }
+
+    private String candleTable() {
+        return hasCandlesOfMarks ? "mark_candles" : "candles";
     }
 
     private Candles.Candle candle(ResultSet row) throws SQLException {

@@ -11,6 +11,7 @@ public final class Batch {
     private final long after;
     private final Map<Table, Rows> tables = new EnumMap<>(Table.class);
     private final Candles candles = new Candles();
+    private final Candles marks = new Candles();
     private long through;
     private long timeNanos;
     private int rowCount;
@@ -68,5 +69,9 @@ public final class Batch {
 
     public Candles candles() {
         return candles;
+    }
+
+    public Candles marks() {
+        return marks;
     }
 }

@@ -125,13 +125,17 @@ public final class Recorder implements RecordHandler {
             case OrderFilledDecoder.TEMPLATE_ID -> trades.onFilled(batch, key, message, offset);
             case LiquidatedDecoder.TEMPLATE_ID -> trades.onLiquidated(batch, key, message, offset);
             case DoneDecoder.TEMPLATE_ID -> operations.onDone(batch, request);
-            case InstrumentUpdateDecoder.TEMPLATE_ID -> addFunding(key, message, offset);
+            case InstrumentUpdateDecoder.TEMPLATE_ID -> onUpdate(key, message, offset);
             default -> {}
         }
     }
 
-    private void addFunding(int instrumentId, DirectBuffer message, int offset) {
-        long change = update.wrapAndApplyHeader(message, offset, header).fundingIndex() - fundingIndexes[instrumentId];
+    private void onUpdate(int instrumentId, DirectBuffer message, int offset) {
+        update.wrapAndApplyHeader(message, offset, header);
+        if (update.markPrice() != 0) {
+            batch.marks().onTrade(batch.through(), batch.timeNanos(), instrumentId, update.markPrice(), 0, 0);
+        }
+        long change = update.fundingIndex() - fundingIndexes[instrumentId];
         if (change != 0) {
             fundingIndexes[instrumentId] += change;
             batch.row(Table.FUNDINGS)

@@ -2,12 +2,13 @@ package meridian.history.sql;
 
 import java.sql.SQLException;
 import java.util.List;
+import meridian.history.rows.Batch;
 import meridian.history.rows.Candles;
 
-/** The one table whose rows change, since a minute spans many batches. */
+/** The tables whose rows change, since a minute spans many batches. */
 final class CandleTable {
     private static final String MERGE = """
-            insert into candles (sequence, time_nanos, instrument_id, open, high, low, close, volume, turnover, trades)
+            insert into %s as candles (sequence, time_nanos, instrument_id, open, high, low, close, volume, turnover, trades)
             values (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)
             on conflict (instrument_id, time_nanos) do update set
                 sequence = excluded.sequence,
@@ -20,8 +21,13 @@ final class CandleTable {
 
     private CandleTable() {}
 
-    static void merge(Sql sql, Candles candles) throws SQLException {
-        sql.updateForEach(MERGE, candles.all().stream().map(candle -> new Object[] {
+    static void merge(Sql sql, Batch batch) throws SQLException {
+        merge(sql, "candles", batch.candles());
+        merge(sql, "mark_candles", batch.marks());
+    }
+
+    private static void merge(Sql sql, String table, Candles candles) throws SQLException {
+        sql.updateForEach(MERGE.formatted(table), candles.all().stream().map(candle -> new Object[] {
             candle.sequence(),
             candle.minuteNanos(),
             candle.instrumentId(),
@@ -35,8 +41,9 @@ final class CandleTable {
         }));
     }
 
-    /** Makes the candles that had trades after a record again, from the fills that are left. */
+    /** Makes the candles that had trades after a record again, from the fills that are left. Such minutes of marks are lost. */
     static void rebuildAfter(Sql sql, long sequence) throws SQLException {
+        sql.update("delete from mark_candles where sequence > ?", sequence);
         List<Long> firstMinute = sql.list(
                 "select time_nanos from candles where sequence > ? order by time_nanos limit 1",
                 row -> row.getLong(1),
@@ -57,6 +64,6 @@ final class CandleTable {
                         row.getLong(1), row.getLong(2), row.getInt(3), row.getLong(4), row.getLong(5), row.getInt(6)),
                 firstMinute.get(0));
         sql.update("delete from candles where time_nanos >= ?", firstMinute.get(0));
-        merge(sql, candles);
+        merge(sql, "candles", candles);
     }
 }

@@ -39,7 +39,7 @@ public final class HistoryWriter implements AutoCloseable {
             if (batch.tables().containsKey(Table.FILLS)) {
                 FillTotals.update(sql, batch.tables().get(Table.FILLS));
             }
-            CandleTable.merge(sql, batch.candles());
+            CandleTable.merge(sql, batch);
             return true;
         });
     }

@@ -96,7 +96,7 @@ final class PostgresDatabase implements Database {
     @Override
     public void requireWhole(Sql sql) throws SQLException {
         String[] tables = Stream.concat(
-                        Stream.of("progress", "candles"),
+                        Stream.of("progress", "candles", "mark_candles"),
                         Stream.of(Table.values()).map(Table::label))
                 .toArray(String[]::new);
         List<String> unfinished = sql.list("""

@@ -1,0 +1,17 @@
+package meridian.operator;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BotsTest {
+    @Test
+    void theirCallsAreServed(@TempDir Path home) throws Exception {
+        Path venue = home.resolve("venue");
+        try {
+            Ccxt.up(venue).run("bots.test.js");
+        } finally {
+            Shell.on(venue, "down --erase");
+        }
+    }
+}
