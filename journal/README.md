@@ -445,6 +445,10 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [960](960-raft-as-one-state-machine.md) Raft as one state machine
 - [970](970-leads-after-the-mends-of-version-6.md) Leads after the mends of version 6
 - [1000](1000-the-age-of-a-resent-order.md) The age of a resent order
+- [1030](1030-isolated-positions-are-pools.md) An isolated position is a pool within the balance
+- [1031](1031-stops-that-belong-to-something.md) Stops that belong to an order or a position, and stops that trail
+- [1032](1032-fractional-fees-as-discounts.md) A fraction of a basis point is a discount from a whole one
+- [1033](1033-the-calls-of-trading-bots.md) The calls of trading bots
 - [1040](1040-the-sequencer-runs-its-own-raft.md) The sequencer runs its own Raft
 - [1041](1041-a-frozen-leader-is-noticed-sooner.md) A frozen leader could be noticed sooner
 - [1060](1060-independent-checks-of-the-consensus.md) Independent checks of the consensus
@@ -1056,4 +1060,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
 - [RU1](bugs/RU1-the-model-forgot-the-wrong-name.md) The reference model forgot the wrong name when the lines were full
 - [TA5](bugs/TA5-a-roll-changed-a-fix-report.md) A roll changed a FIX report that had been sent
+- [TT2](bugs/TT2-a-refused-order-left-its-stop.md) An order that was not carried out left its stop
+- [TT3](bugs/TT3-three-faults-of-attached-stops.md) Three small faults of attached stops and leverage
 - [LK1](bugs/LK1-no-receipt-after-a-missed-repeat.md) No FIX receipt was kept for a minute after a repeat that was missed live
