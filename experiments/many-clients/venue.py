@@ -171,7 +171,7 @@ class Venue(Cluster):
             subprocess.run("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=x -keyout web.key -out web.pem".split(), cwd=self.work, capture_output=True, check=True)
             more = [*more, "--certificate", self.work / "web.pem", "--key", self.work / "web.key"]
         log = open(self.directory / "logs" / "web.log", "w")
-        self.processes["web"] = subprocess.Popen([*on(SUBJECT), "./meridian", "web", "--session", "8", "--port", str(WEB), "--orders-per-second", "1000000", "--requests-per-second", "1000000",
+        self.processes["web"] = subprocess.Popen([*on(SUBJECT), OPTIONS.get("web", "./meridian"), "web", "--session", "8", "--port", str(WEB), "--orders-per-second", "1000000", "--requests-per-second", "1000000",
                                                   "-c", self.directory / "cluster.toml", *more], stdin=subprocess.DEVNULL, stdout=log, stderr=log)
         for _ in range(100):
             time.sleep(0.3)
