@@ -1,5 +1,6 @@
 package meridian.delivery;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -21,6 +22,9 @@ final class OpenQuestions {
 
     private static final long AFTER_REFUSAL_NANOS = MILLISECONDS.toNanos(500);
     private static final long REVIEW_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+
+    /** The pace at which those that every link has are looked at, while the links stay as they are. */
+    private static final long NANOS_PER_SETTLED = MICROSECONDS.toNanos(50);
 
     private static final class Open {
         final long id;
@@ -70,18 +74,27 @@ final class OpenQuestions {
     }
 
     private final Map<Long, Open> open = new LinkedHashMap<>();
+
+    /** Those that have been put to every link, and only wait. Each FIX session and each follower has one for as long as it stays. */
+    private final Map<Long, Open> settled = new LinkedHashMap<>();
+
     private final List<NodeConfig> replicas;
     private final Source[] sources;
     private final ThirdLink third;
 
+    /** As of the last review: each link if it was serving, and then the third likewise. */
+    private final Source[] serving;
+
     private long lastId;
     private long reviewedNanos;
+    private long settledReviewedNanos;
 
     OpenQuestions(List<NodeConfig> replicas, Source[] sources, ThirdLink third) {
 
         this.replicas = replicas;
         this.sources = sources;
         this.third = third;
+        serving = new Source[sources.length + 1];
     }
 
     void ask(Source first, long leastSequence, int topic, DirectBuffer body, Asker asker, long nowNanos) {
@@ -92,7 +105,7 @@ final class OpenQuestions {
     }
 
     int count() {
-        return open.size();
+        return open.size() + settled.size();
     }
 
     /** It stays open, and is put to each link once. */
@@ -106,13 +119,16 @@ final class OpenQuestions {
     void onAnswer(Source from, Frame answer, long nowNanos) {
         long id = answer.as(new AnswerDecoder()).questionId();
         from.earliestAnswered = Math.min(from.earliestAnswered, id);
-        Open question = open.get(id);
+        Open question = open.containsKey(id) ? open.get(id) : settled.get(id);
         if (question == null) {
             return;
         }
         if (question.standing) {
             question.asker.onAnswer(answer.bytes(), answer.bodyOffset(), answer.bodyLength());
             return;
+        }
+        if (settled.remove(id) != null) {
+            open.put(id, question); // A refusal makes it urgent again.
         }
         question.putTo.remove(from);
         long oldestKept = question.asker.oldestKeptIfRefusal(answer.bytes(), answer.bodyOffset());
@@ -138,10 +154,14 @@ final class OpenQuestions {
     }
 
     void review(long nowNanos) {
-        if (open.isEmpty() || (Math.abs(nowNanos - reviewedNanos) < REVIEW_INTERVAL_NANOS && !third.hasNews())) {
+        if (count() == 0 || (Math.abs(nowNanos - reviewedNanos) < REVIEW_INTERVAL_NANOS && !third.hasNews())) {
             return;
         }
         reviewedNanos = nowNanos;
+        if (linksHaveChanged() || Math.abs(nowNanos - settledReviewedNanos) >= settled.size() * NANOS_PER_SETTLED) {
+            settledReviewedNanos = nowNanos;
+            reviewSettled();
+        }
 
         List<Open> refused = null;
         for (var questions = open.values().iterator(); questions.hasNext(); ) {
@@ -160,6 +180,10 @@ final class OpenQuestions {
                     || question.putTo.isEmpty()
                     || question.isOverdue(nowNanos)) {
                 putToAll(question);
+                if (question.awaited == null) {
+                    questions.remove();
+                    settled.put(question.id, question);
+                }
             }
         }
         for (Source source : sources) {
@@ -169,6 +193,30 @@ final class OpenQuestions {
         if (refused != null) {
             refused.forEach(question -> question.asker.onRefused(question.oldestKept, false));
         }
+    }
+
+    private void reviewSettled() {
+        for (var questions = settled.values().iterator(); questions.hasNext(); ) {
+            Open question = questions.next();
+            question.putTo.removeIf(Source::isClosed);
+            if (question.asker.isWanted()) {
+                putToAll(question);
+            } else {
+                question.withdraw();
+                questions.remove();
+            }
+        }
+    }
+
+    private boolean linksHaveChanged() {
+        boolean changed = false;
+        for (int index = 0; index < serving.length; index++) {
+            Source source = index < sources.length ? sources[index] : third.source();
+            Source present = source != null && source.isServing() ? source : null;
+            changed |= present != serving[index];
+            serving[index] = present;
+        }
+        return changed;
     }
 
     /** Returns whether a question that has been refused is worth keeping open. */
