@@ -9,7 +9,7 @@ LOADS = 4
 
 
 def connect(venue, mode, ports, subject, clients, **options):
-    each, before, began = clients // LOADS, venue.times(), time.time()
+    each, began = clients // LOADS, time.time()
     with ThreadPoolExecutor(LOADS) as threads:
         loads = list(threads.map(lambda n: Load(venue, mode, ports, links=each, first=n * each, tls=1, **options), range(LOADS)))
     seconds, ready = time.time() - began, sum(load.connected["open"] for load in loads)
@@ -77,7 +77,7 @@ def run(venue, mode, subject, loads, senders, rates):
 def start_fix(venue):
     """The first front end moves to the measured processors. It has the desks of half the sessions too."""
     toml = venue.directory / "cluster.toml"
-    venue.kill("frontend-1")
+    venue.kill("web", "frontend-1")
     before = toml.read_text()
     assert "[settings]\n" in before
     toml.write_text(before.replace("[settings]\n", "[settings]\n" + OPTIONS.get("set", "") + "\n"))
