@@ -456,6 +456,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1071](1071-an-idle-core-publishes.md) An idle core publishes a small batch itself
 - [1072](1072-witnesses-still-read-relays.md) Witnesses still read the relays, which are not paced
 - [1073](1073-where-a-failover-waits.md) Where a failover waits
+- [1090](1090-sessions-share-a-connection.md) Sessions share a connection
+- [1091](1091-the-web-and-fix-on-shared-connections.md) The web server and FIX on shared connections
 - [1110](1110-what-limits-a-crash-on-one-machine.md) What limits a crash on one machine
 - [1130](1130-a-host-that-withholds-the-processors.md) A host that withholds the processors
 

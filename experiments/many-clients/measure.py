@@ -88,6 +88,8 @@ def start_fix(venue):
     venue.processes["fix"] = venue.processes.pop("frontend-1")
 
 
+# A FIX session that resets its numbers is sent its last reports again, which the load would take for answers.
+assert sum(mode == "fix" for mode, _, _ in SCENES) <= 1, "a run has at most one scene of FIX"
 with Venue(max(clients for _, clients, _ in SCENES), tls=True) as venue:
     for mode, clients, rates in SCENES:
         subject = "fix" if mode == "fix" else "web"

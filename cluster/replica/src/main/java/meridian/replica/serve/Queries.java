@@ -7,6 +7,7 @@ import meridian.delivery.Question;
 import meridian.delivery.topics.Query;
 import meridian.delivery.topics.WholeQuery;
 import meridian.protocol.sbe.AccountQueryDecoder;
+import meridian.protocol.sbe.ApiKeysQueryDecoder;
 import meridian.protocol.sbe.MarginQueryDecoder;
 import meridian.protocol.sbe.OrderQueryDecoder;
 import meridian.protocol.sbe.OrdersQueryDecoder;
@@ -31,7 +32,7 @@ public final class Queries {
             VenueQueryDecoder.TEMPLATE_ID);
 
     private static final int ACCOUNT_MICROS = 2;
-    private static final int FEW_ORDERS_MICROS = 10;
+    private static final int SHORT_LIST_MICROS = 10;
     private static final int LISTING_MICROS = 100;
     private static final int VISITS_PER_MICRO = 5;
 
@@ -61,8 +62,9 @@ public final class Queries {
         Query query = whole.query();
         boolean ofAccount = query.templateId() == AccountQueryDecoder.TEMPLATE_ID
                 || query.templateId() == OrderQueryDecoder.TEMPLATE_ID;
-        boolean ofOrders = query.templateId() == OrdersQueryDecoder.TEMPLATE_ID;
-        int micros = ofAccount ? ACCOUNT_MICROS : ofOrders ? FEW_ORDERS_MICROS : LISTING_MICROS;
+        boolean isUsuallyShort = query.templateId() == OrdersQueryDecoder.TEMPLATE_ID
+                || query.templateId() == ApiKeysQueryDecoder.TEMPLATE_ID;
+        int micros = ofAccount ? ACCOUNT_MICROS : isUsuallyShort ? SHORT_LIST_MICROS : LISTING_MICROS;
         PacedLooks looks = query.ofOperator() ? operators : ofAccount ? accounts : listings;
         looks.add(question, micros, core -> look(core, whole), found -> {
             if (!ofAccount) {
@@ -98,7 +100,14 @@ public final class Queries {
                     .queryId(query.queryId())
                     .reason(refusal);
         }
-        return new Found(session, answer, core.visits() - visitsBefore);
+        long sessionsRead = refusal == null ? sessionsReadFor(core, session, query) : 0;
+        return new Found(session, answer, core.visits() - visitsBefore + sessionsRead * VISITS_PER_MICRO);
+    }
+
+    /** The core does not count these among its visits. */
+    private static int sessionsReadFor(Core core, SessionView asker, Query query) {
+        int accountId = query.subjectId() == 0 ? asker.accountId() : (int) query.subjectId();
+        return query.templateId() == ApiKeysQueryDecoder.TEMPLATE_ID ? core.sessionIdsOf(accountId).length : 0;
     }
 
     private static boolean isAboutOwnSession(Query query) {
