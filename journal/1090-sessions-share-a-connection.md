@@ -19,7 +19,7 @@ A channel is a `Link`. The desk's `Connection` and the library's `Session` do no
 ## What was wrong at first
 
 The windows were 64 kB for requests and 256 kB for responses. We ran all the existing tests of the desks once with their clients on channels. A session with 1,500 requests in each round trip of 100 ms then fell 4.4 s behind, so the windows became 256 and 512 kB.
-That run was not repeated afterwards. Of its 25 other failures, those that we read expect a standby, or count milliseconds that the extra round trip of `share` moves. One was not explained: with a full link to the clients, the worst wait was 2,285 ms where the test allows 2,000. There each of 1,500 sessions had a shared connection to itself, so each packet of a channel's own took a turn on that link.
+That run was not repeated afterwards. Of its 25 other failures, those that we read expect a standby, or count milliseconds that the extra round trip of `share` moves. One was not explained: with a full link to the clients, the worst wait was 2,285 ms where the test allows 2,000. There each of 1,500 sessions had a shared connection to itself, and the channels' own packets may have been what filled the link further.
 
 ## What it gains
 

@@ -37,7 +37,7 @@ Six threads cost over twice as much for each FIX order below their capacity, sin
 
 ## What is in the way now
 
-- **Web orders.** The profile is flat, and mostly cache misses among 18,000 connections. Of the servers' threads, the kernel has 28% and BoringSSL had about 10%. Checking and translating a request has about a fifth, and Vert.x and Netty most of the rest. The collector adds a fifth, since a request makes about 14 kB of garbage.
+- **Web orders.** The profile, taken on a crowded machine, is flat, and mostly cache misses among 18,000 connections. Of the servers' threads, the kernel has 28% and BoringSSL had about 10%. Checking and translating a request has about a fifth, and Vert.x and Netty most of the rest. The collector adds a fifth, since a request makes about 14 kB of garbage.
   The load, in C, spends 32 to 45 µs on each of the same requests. So 35 µs cannot be had on such a machine with one request in each packet.
 - **Private streams.** A follower asks two replicas again after each answer, and each question is charged 20 µs twice. By that arithmetic, 18,000 followers and 20,000 requests a second are more than a replica allows them. Replicas should push an account's responses, as they do a session's.
 - **FIX.** A request has its connection served up to three times, and each time reads some two dozen objects.
