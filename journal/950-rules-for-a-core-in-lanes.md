@@ -6,6 +6,7 @@ Every replica decides on one thread, at about 1,000 ns a record in a crash, and 
 A prototype checked accounts in lanes, one batch ahead of a single thread that only matches. With three lanes it was 3.9 to 4.6 times as fast as 908eb3d2 on the real tapes, and its estimate for the product was 2.2 times.
 
 But it had no stops, quotes, tags, auctions, FIX, resting reduce-only orders or limits on memory, and nobody had judged its solvency. So we wrote [the rules](../experiments/lanes-rules) before any code.
+They were not adopted: [a census](1010-lanes-under-unchanged-rules.md) later showed that the stricter option below needs no new rule.
 **Nothing here was timed.** The figures are the prototype's, and the options were weighed on paper unless it says otherwise.
 
 ## How far the lag reaches

@@ -445,6 +445,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [960](960-raft-as-one-state-machine.md) Raft as one state machine
 - [970](970-leads-after-the-mends-of-version-6.md) Leads after the mends of version 6
 - [1000](1000-the-age-of-a-resent-order.md) The age of a resent order
+- [1010](1010-lanes-under-unchanged-rules.md) Lanes under unchanged rules
 - [1030](1030-isolated-positions-are-pools.md) An isolated position is a pool within the balance
 - [1031](1031-stops-that-belong-to-something.md) Stops that belong to an order or a position, and stops that trail
 - [1032](1032-fractional-fees-as-discounts.md) A fraction of a basis point is a discount from a whole one
