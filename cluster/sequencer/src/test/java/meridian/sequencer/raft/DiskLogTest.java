@@ -57,7 +57,7 @@ class DiskLogTest {
     void format() throws IOException {
         ClusterConfig cluster = new ClusterLayout(directory)
                 .nodes(NodeRole.SEQUENCER, 1)
-                .set(Setting.SEGMENT_MB, 2)
+                .set(Setting.SEGMENT_MB, 1)
                 .build();
         node = LiveNode.embedded(cluster, "sequencer-1");
         EmptyLog.write(node.config().directory(), cluster, LAST_TERM);
@@ -82,6 +82,8 @@ class DiskLogTest {
         List<LogEntryProto> model = new ArrayList<>();
         long term = 1;
         int committed = -1;
+        long segmentBytes = node.cluster().bytes(Setting.SEGMENT_MB) / 2;
+        long largerThanASegment = 0;
         for (int step = 0; step < 400; step++) {
             int from = model.size();
             if (random.nextInt(8) == 0) {
@@ -93,7 +95,11 @@ class DiskLogTest {
             for (int more = 1 + random.nextInt(5); more > 0; more--) {
                 model.add(random.nextInt(30) == 0 ? members(term, model.size()) : input(term, model.size(), random));
             }
-            append(model.subList(from, model.size()));
+            List<LogEntryProto> added = model.subList(from, model.size());
+            largerThanASegment += added.stream()
+                    .filter(entry -> entry.getSerializedSize() > segmentBytes)
+                    .count();
+            append(added);
             if (step % 25 == 24) {
                 await(() -> log.syncedIndex() == model.size() - 1);
                 committed = Math.max(committed, model.size() - 1 - random.nextInt(80));
@@ -110,6 +116,7 @@ class DiskLogTest {
             }
         }
         assertThat(log.firstIndex()).isPositive();
+        assertThat(largerThanASegment).isGreaterThan(3);
         assertThat(failure).isNull();
     }
 
@@ -231,6 +238,21 @@ class DiskLogTest {
         append(List.of(members(1, 1)));
 
         assertThat(failure).isInstanceOf(IOException.class);
+        assertThat(log.syncedIndex()).isEqualTo(-1);
+    }
+
+    @Test
+    void aVoteThatCannotBeSavedIsReportedAndNoEntryOfItsTermIsWritten() throws IOException {
+        writer = Runnable::run;
+        reopen();
+        Path vote = new RaftFiles(node).vote().path();
+        Files.delete(vote);
+        Files.createFile(Files.createDirectory(vote).resolve("obstacle"));
+
+        log.saveVote(LAST_TERM + 1, 3);
+
+        assertThat(failure).isInstanceOf(IOException.class);
+        append(List.of(members(LAST_TERM + 1, 0)));
         assertThat(log.syncedIndex()).isEqualTo(-1);
     }
 

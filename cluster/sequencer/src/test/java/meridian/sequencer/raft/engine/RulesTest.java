@@ -3,11 +3,13 @@ package meridian.sequencer.raft.engine;
 import static meridian.sequencer.raft.engine.Scene.among;
 import static meridian.sequencer.raft.engine.Scene.input;
 import static meridian.sequencer.raft.engine.Scene.require;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import meridian.sequencer.raft.engine.Appended.Result;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
@@ -121,6 +123,23 @@ class RulesTest {
         scene.hear(2, new Position(1, 1), 0, input(2, 11));
         scene.sync();
         require(scene.raft.committedIndex() == 1, "it commits on the word of an earlier leader");
+        scene.raft.onOneShort(1, 2);
+        require(scene.raft.committedIndex() == 1, "it commits on the late word of an earlier leader");
+        scene.raft.onOneShort(2, 2);
+        require(scene.raft.committedIndex() == 2, "it does not commit on the word of its leader");
+    }
+
+    /** No message gets this far, since a follower refuses one that reaches behind what it has committed. */
+    @Test
+    void aCommittedEntryIsNotTakenBack() {
+        Scene scene = among(3, input(1, 10), input(1, 11));
+        RaftState state =
+                new RaftState(1, scene.store, scene, scene, new Timing(Scene.TIMEOUT_NANOS), new SplittableRandom(1));
+        state.commit(1);
+        assertThatThrownBy(() -> state.cutFrom(1)).hasMessageContaining("is committed");
+        require(scene.store.lastIndex() == 2, "a refused cut takes entries back");
+        state.cutFrom(2);
+        require(scene.store.lastIndex() == 1, "it keeps an entry that is not committed");
     }
 
     @Test
@@ -215,6 +234,20 @@ class RulesTest {
         Scene scene = among(3);
         require(!scene.isGranted(4, true, 9, FIRST) && scene.raft.term() == 1, "a removed member disturbs it");
         require(scene.isGranted(4, true, 9, new Position(1, 1)), "it refuses a newcomer with the longer log");
+    }
+
+    @Test
+    void anUnknownCandidateNeedsTheLongerLogForAPreVoteToo() {
+        Scene scene = among(3);
+        require(!scene.isGranted(4, false, 9, FIRST), "it would vote for a removed member");
+        require(scene.isGranted(4, false, 9, new Position(1, 1)), "it would refuse a newcomer with the longer log");
+    }
+
+    @Test
+    void aShorterLogGetsNoPreVote() {
+        Scene scene = among(3, input(1, 10));
+        require(!scene.isGranted(2, false, 1, FIRST), "it would vote for a shorter log");
+        require(scene.isGranted(2, false, 1, new Position(1, 1)), "it would refuse a log as long as its own");
     }
 
     @Test
