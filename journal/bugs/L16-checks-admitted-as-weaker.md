@@ -45,3 +45,7 @@ The outsider's firms now follow each receipt with a TestRequest of their own. It
 A repeat that nobody rejected must then follow a doubt, and have a copy between the last receipt before that doubt and its connection's Logon (`Repeats`). `self-test-2` plants a repeat of a report that has a receipt.
 
 Three things are still allowed that the manual does not promise. A report may be repeated although the engine asked for it too, or twice for one doubt. A probe reads only parts of its stream, so its repeats need only a doubt.
+
+## How a connection ended
+
+The outsider's model takes `afterCut` in `LoggedIn` from the venue, unless the login displaces another, because its record does not say how each connection ended. Only `ResentOrdersTest` and the differential test check that field.
