@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import meridian.client.Order;
 import meridian.client.Response;
 import meridian.client.TraderClient;
+import meridian.history.read.Events;
+import meridian.history.read.HistoryReader;
 import meridian.history.sql.Sql;
 import meridian.operator.cluster.Await;
 import meridian.operator.venue.ExampleVenue;
@@ -54,6 +56,7 @@ class PostgresHistoryTest extends HistoryScene {
                                 "select concat_ws(' ', price, quantity, fee) from decimal_fills where liquidity = 'Taker' limit 1",
                                 row -> row.getString(1)))
                         .containsExactly("60000.00 0.00100000 0.030000");
+                assertThat(fillsInTheStream(sql)).isEqualTo(told.size());
             }
             assertThat(succeed("reconcile")).contains("no difference");
             assertThat(succeed("fills 11 --csv --instrument btc-usd")
@@ -73,6 +76,19 @@ class PostgresHistoryTest extends HistoryScene {
                     .contains("database_failed")
                     .doesNotContain("s3cret");
         }
+    }
+
+    private long fillsInTheStream(Sql sql) throws SQLException {
+        HistoryReader history = new HistoryReader(sql, cluster.config().id());
+        long fills = 0;
+        for (Events.Cursor cursor = Events.Cursor.START;
+                cursor.sequence() < history.progress().sequence(); ) {
+            Events.Found page = (Events.Found) new Events(history).after(cursor, 500);
+            fills +=
+                    page.events().stream().filter(Events.Fill.class::isInstance).count();
+            cursor = page.next();
+        }
+        return fills;
     }
 
     private void tradeThroughFaults(Postgres postgres) throws Exception {

@@ -145,7 +145,7 @@ class TroubledDatabaseTest extends HistoryScene {
     void whoeverCouldReadFillsCanReadTheirTotalsAfterAnUpgrade() throws Exception {
         try (Sql sql = connect()) {
             sql.update("grant select on fills to pg_monitor");
-            sql.update("delete from flyway_schema_history where version in ('7', '8')");
+            sql.update("delete from flyway_schema_history where version > '6'");
             sql.commit();
 
             database.migrate();

@@ -32,6 +32,8 @@ import meridian.operator.cli.nodes.UpCommand;
 import meridian.operator.cli.nodes.UpgradeCommands;
 import meridian.operator.cli.nodes.WebCommand;
 import meridian.operator.cli.nodes.WitnessCommand;
+import meridian.operator.cli.office.LoadCommands;
+import meridian.operator.cli.office.OfficeCommand;
 import meridian.operator.cli.trading.AccountCommand;
 import meridian.operator.cli.trading.BookCommand;
 import meridian.operator.cli.trading.CancelAfterCommand;
@@ -100,6 +102,8 @@ public final class Commands {
                             MoneyCommands.Deposit.class,
                             MoneyCommands.Withdraw.class,
                             MoneyCommands.FundInsurance.class,
+                            LoadCommands.Accounts.class,
+                            LoadCommands.Transfers.class,
                             MoneyCommands.Reference.class,
                             MoneyCommands.Treasury.class,
                             MoneyCommands.Freeze.class,
@@ -141,6 +145,7 @@ public final class Commands {
                     List.of(
                             NodeCommand.class,
                             WebCommand.class,
+                            OfficeCommand.class,
                             CredentialCommand.class,
                             FoundCommand.class,
                             KeysCommand.class,

@@ -7,6 +7,7 @@ import meridian.client.OperatorClient;
 import meridian.client.RejectedException;
 import meridian.client.Response;
 import meridian.operator.OperatorException;
+import meridian.operator.office.Explanations;
 import meridian.operator.venue.Passwords;
 import meridian.operator.venue.Venue;
 import meridian.protocol.sbe.RejectReason;
@@ -15,12 +16,7 @@ import picocli.CommandLine.Option;
 /** A command that goes through an operator's session, so that the sequence records who gave it. */
 public abstract class OperatorCommand extends ClusterCommand {
     /** Why the whole venue is held, which several requests can meet. */
-    protected static final Map<RejectReason, String> HOLDS = Map.of(
-            RejectReason.AccessUnconfirmed,
-            "the venue has lost records, so revoked keys may work again: see 'meridian confirm-access'",
-            RejectReason.ClocksInDoubt,
-            "no majority of the sequencers' clocks has set venue time since they restarted."
-                    + " Start every sequencer and mend its clock, or see 'meridian accept-time'");
+    protected static final Map<RejectReason, String> HOLDS = Explanations.HOLDS;
 
     @Option(
             names = "--as",
@@ -63,12 +59,9 @@ public abstract class OperatorCommand extends ClusterCommand {
             return venue().request(request);
         } catch (RejectedException e) {
             RejectReason reason = e.rejection().reason();
-            if (reason == RejectReason.NotPermitted) {
-                throw new OperatorException("session " + sessionId
-                        + " is no operator's, or its roles do not allow this; see 'meridian set-roles " + sessionId
-                        + "' [" + reason + "]");
-            }
-            String explanation = explanations.getOrDefault(reason, HOLDS.get(reason));
+            String explanation = reason != RejectReason.NotPermitted && explanations.containsKey(reason)
+                    ? explanations.get(reason)
+                    : Explanations.common(reason, sessionId).orElse(null);
             throw explanation != null ? new OperatorException(explanation + " [" + reason + "]") : e;
         }
     }

@@ -3,6 +3,7 @@ package meridian.operator.venue;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,7 @@ import meridian.client.marketdata.LocalBook;
 import meridian.client.marketdata.MarketDataClient;
 import meridian.client.query.QueryClient;
 import meridian.client.query.QueryException;
+import meridian.client.query.SessionTerms;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
 import meridian.platform.Clock;
@@ -32,6 +34,7 @@ import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.InstrumentStatus;
+import meridian.protocol.sbe.RefusalReason;
 
 /**
  * A running cluster as its clients see it, through one session.
@@ -105,15 +108,32 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
     }
 
     private <T> T queryAs(int askerId, String askersPassword, Function<QueryClient, T> question) {
+        List<InetSocketAddress> ports = queryPorts(cluster);
+        try (Network network = newNetwork(cluster);
+                QueryClient client = new QueryClient(network, Clock.SYSTEM, ports, askerId, askersPassword)) {
+            return question.apply(client);
+        }
+    }
+
+    public static List<InetSocketAddress> queryPorts(Cluster cluster) {
         List<InetSocketAddress> ports = Stream.of(NodeRole.RISK, NodeRole.MARKETDATA)
                 .flatMap(role -> cluster.addresses(role).stream())
                 .toList();
         if (ports.isEmpty()) {
             throw new OperatorException("the cluster file has no front end for queries");
         }
-        try (Network network = newNetwork();
-                QueryClient client = new QueryClient(network, Clock.SYSTEM, ports, askerId, askersPassword)) {
-            return question.apply(client);
+        return ports;
+    }
+
+    /** Empty if there is no such session. */
+    public static Optional<SessionTerms> termsOf(QueryClient client, int sessionId) {
+        try {
+            return Optional.of(client.sessionTerms(sessionId));
+        } catch (QueryException e) {
+            if (e.refusal().equals(Optional.of(RefusalReason.InvalidField))) {
+                return Optional.empty();
+            }
+            throw e;
         }
     }
 
@@ -122,7 +142,7 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
         if (cluster.addresses(NodeRole.DROPCOPY).isEmpty()) {
             throw new OperatorException("the cluster file has no front end for clearing");
         }
-        try (Network network = newNetwork();
+        try (Network network = newNetwork(cluster);
                 ReportClient client = new ReportClient(
                         network,
                         Clock.SYSTEM,
@@ -138,7 +158,8 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
     void logInOnce(int triedSessionId, String triedPassword) {
         if (triedSessionId == sessionId) {
             var config = new SessionConfig(cluster.addresses(NodeRole.GATEWAY), sessionId, triedPassword);
-            OperatorClient.connect(config.over(this::newNetwork), PATIENCE).close();
+            OperatorClient.connect(config.over(() -> newNetwork(cluster)), PATIENCE)
+                    .close();
             return;
         }
         queryAs(triedSessionId, triedPassword, QueryClient::reference);
@@ -156,7 +177,7 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
     /** The book as market data shows it now. */
     public LocalBook book(int instrumentId) {
         LocalBook book = new LocalBook();
-        try (Network network = newNetwork();
+        try (Network network = newNetwork(cluster);
                 MarketDataClient client = new MarketDataClient(
                         network,
                         Clock.SYSTEM,
@@ -204,14 +225,15 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
                     "another program is logged in to session " + sessionId + ", so nothing more was done."
                             + " Use a session of your own, with --as or a trader's --session, or log that program out with --take-over");
         }
-        return new SessionConfig(cluster.addresses(NodeRole.GATEWAY), sessionId, password()).over(this::newNetwork);
+        return new SessionConfig(cluster.addresses(NodeRole.GATEWAY), sessionId, password())
+                .over(() -> newNetwork(cluster));
     }
 
     private String password() {
         return passwords.of(sessionId);
     }
 
-    private Network newNetwork() {
+    public static Network newNetwork(Cluster cluster) {
         return new NettyNetwork(ClusterTls.forClient(cluster.config()));
     }
 }

@@ -47,7 +47,7 @@ public record Fills(int accountId, int instrumentId, long fromNanos, Place befor
                 limit);
     }
 
-    private static Fill read(HistoryReader history, ResultSet row) throws SQLException {
+    static Fill read(HistoryReader history, ResultSet row) throws SQLException {
         HistoryReader.Instrument instrument = history.instrument(row.getInt("instrument_id"));
         HistoryReader.Asset quote = history.asset(row.getInt("quote_asset_id"));
         return new Fill(

@@ -55,7 +55,7 @@ class FillTotalsTest {
                 "drop index fills_by_order",
                 "drop index last_fills_by_account",
                 "drop trigger forget_totals",
-                "delete from flyway_schema_history where version in ('7', '8')");
+                "delete from flyway_schema_history where version > '6'");
         assertThat(quantityValueAndFees())
                 .as("before the history node has been upgraded")
                 .isEqualTo(sums());

@@ -12,16 +12,17 @@ import meridian.frontend.web.WebSettings;
 import meridian.history.sql.Database;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
+import meridian.operator.cli.ListeningOptions;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.venue.MasterKeyFile;
 import meridian.operator.venue.Passwords;
-import meridian.platform.Keys;
 import meridian.platform.NodeRole;
 import meridian.platform.config.DatabaseFile;
 import meridian.platform.net.ClusterTls;
 import meridian.platform.net.NettyNetwork;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -37,20 +38,8 @@ public final class WebCommand extends ClusterCommand {
             description = "It logs in as this one, which should be of an empty account.")
     private int sessionId;
 
-    @Option(names = "--host", paramLabel = "HOST", description = "Where to listen. Default: ${DEFAULT-VALUE}.")
-    private String host = "127.0.0.1";
-
-    @Option(names = "--port", paramLabel = "PORT", description = "0 finds a free one. Default: ${DEFAULT-VALUE}.")
-    private int port = USUAL_PORT;
-
-    @Option(
-            names = "--certificate",
-            paramLabel = "FILE",
-            description = "In PEM, for HTTPS. It is needed beyond loopback.")
-    private Path certificate;
-
-    @Option(names = "--key", paramLabel = "FILE", description = "The certificate's, in PEM.")
-    private Path key;
+    @Mixin
+    private ListeningOptions listening = new ListeningOptions(USUAL_PORT);
 
     @Option(
             names = "--requests-per-second",
@@ -80,7 +69,7 @@ public final class WebCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         try (Web web = new Web(settings())) {
-            String address = (certificate == null ? "http://" : "https://") + host + ":" + web.start();
+            String address = listening.url(web.start());
             out().println("Serving " + address);
             while (addressFile != null && !web.isReady() && !web.failure().isDone()) {
                 Await.pause(Duration.ofMillis(50));
@@ -92,21 +81,14 @@ public final class WebCommand extends ClusterCommand {
             return 0;
         } catch (CompletionException e) {
             throw new OperatorException(
-                    "the web server on " + host + ":" + port + " cannot go on: "
+                    "the web server on " + listening + " cannot go on: "
                             + e.getCause().getMessage(),
                     e);
         }
     }
 
     private WebSettings settings() {
-        InetSocketAddress address = new InetSocketAddress(host, port);
-        if (address.isUnresolved()) {
-            throw new OperatorException(host + " does not resolve");
-        }
-        if ((certificate == null) != (key == null)
-                || (certificate == null && !address.getAddress().isLoopbackAddress())) {
-            throw new OperatorException("give both --certificate and --key; only on loopback can it do without them");
-        }
+        InetSocketAddress address = listening.address();
         if (requestsPerSecond < 1 || ordersPerSecond < 1 || connections < 1 || threads < 1) {
             throw new OperatorException(
                     "--requests-per-second, --orders-per-second, --connections and --threads must be at least 1");
@@ -121,7 +103,7 @@ public final class WebCommand extends ClusterCommand {
                 Passwords.beside(target.file()).of(sessionId));
         return new WebSettings(
                 address,
-                Optional.ofNullable(certificate).map(file -> new Keys.Identity(file, key)),
+                listening.identity(),
                 login,
                 Optional.of(MasterKeyFile.beside(target.file()))
                         .filter(MasterKeyFile::exists)

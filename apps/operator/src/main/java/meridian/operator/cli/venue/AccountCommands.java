@@ -12,6 +12,7 @@ import meridian.client.query.QueryException;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.cluster.Cluster;
+import meridian.operator.office.NewAccount;
 import meridian.operator.venue.NewPassword;
 import meridian.platform.NodeConfig;
 import meridian.protocol.Credential;
@@ -40,16 +41,16 @@ public final class AccountCommands {
         private int clearingSessionId;
 
         @Option(names = "--max-open-orders", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-        private int maxOpenOrders = 1_000;
+        private int maxOpenOrders = NewAccount.USUAL_OPEN_ORDERS;
 
         @Option(names = "--max-icebergs", paramLabel = "N", description = "Resting at once. Default: ${DEFAULT-VALUE}.")
-        private int maxIcebergs = 100;
+        private int maxIcebergs = NewAccount.USUAL_ICEBERGS;
 
         @Override
         public Integer call() {
             return request(
                     "Opened account " + accountId,
-                    operator -> operator.openAccount(accountId, clearingSessionId, maxOpenOrders, maxIcebergs));
+                    new NewAccount(accountId, clearingSessionId, maxOpenOrders, maxIcebergs)::send);
         }
     }
 

@@ -6,13 +6,11 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
 import meridian.client.query.AccountStatement;
-import meridian.client.query.QueryException;
 import meridian.client.query.SessionTerms;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.venue.Venue;
 import meridian.protocol.Unchanged;
-import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -29,14 +27,7 @@ public final class AmendMemberCommands {
     /** As they are after all that has been confirmed to anybody. */
     static Optional<SessionTerms> termsOf(Venue venue, int sessionId) {
         long now = venue.presentSequence();
-        try {
-            return Optional.of(venue.query(client -> client.atLeast(now).sessionTerms(sessionId)));
-        } catch (QueryException e) {
-            if (e.refusal().equals(Optional.of(RefusalReason.InvalidField))) {
-                return Optional.empty();
-            }
-            throw e;
-        }
+        return venue.query(client -> Venue.termsOf(client.atLeast(now), sessionId));
     }
 
     private static Map<RejectReason, String> explaining(String ranges) {

@@ -1,11 +1,7 @@
 package meridian.operator.cli.venue;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import meridian.client.keys.ApiKey;
 import meridian.client.keys.MasterKey;
@@ -16,8 +12,9 @@ import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.cli.Table;
+import meridian.operator.office.Members;
 import meridian.operator.venue.MasterKeyFile;
-import meridian.protocol.sbe.RefusalReason;
+import meridian.operator.venue.Venue;
 import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -36,19 +33,6 @@ import picocli.CommandLine.Parameters;
         },
         footer = {"", "  ./meridian api-key create 11 --trade --json"})
 public final class ApiKeyCommand {
-    private static String rights(boolean readOnly) {
-        return readOnly ? "read" : "trade";
-    }
-
-    private static ObjectNode toJson(ApiKey key, int accountId, boolean readOnly) {
-        return JsonNodeFactory.instance
-                .objectNode()
-                .put("key", key.toString())
-                .put("account", accountId)
-                .put("rights", rights(readOnly))
-                .put("session", key.sessionId());
-    }
-
     @Command(name = "create", description = "Create a key, and print its secret.")
     static final class Create extends OperatorCommand {
         /** Staff number other sessions themselves, and would find the next number taken. */
@@ -101,14 +85,14 @@ public final class ApiKeyCommand {
                             RejectReason.TooManySessions,
                             "the account has 64 keys and other listening sessions; revoke one"));
             if (json) {
-                out().println(toJson(key, accountId, !rights.trade)
+                out().println(Members.toJson(key, accountId, !rights.trade)
                         .put("secret", secret)
                         .put("password", ApiKey.password(secret))
                         .toPrettyString());
             } else {
                 out().printf(
                                 "Created a key to %s for account %d (sequence %d). Its secret is not shown again.%n",
-                                rights(!rights.trade), accountId, sequence);
+                                Members.rights(!rights.trade), accountId, sequence);
                 out().printf(
                                 "key       %s%nsecret    %s%nsession   %d%npassword  %s%n",
                                 key, secret, key.sessionId(), ApiKey.password(secret));
@@ -127,22 +111,10 @@ public final class ApiKeyCommand {
         private static int anyUnusedId(QueryClient client) {
             return ThreadLocalRandom.current()
                     .ints(MOST_TRIES, LEFT_TO_STAFF + 1, HIGHEST_SESSION_ID)
-                    .filter(sessionId -> isUnused(client, sessionId))
+                    .filter(sessionId -> Venue.termsOf(client, sessionId).isEmpty())
                     .findFirst()
                     .orElseThrow(() -> new OperatorException(
                             "nearly all numbers of sessions are taken; give an unused one with --new-session"));
-        }
-
-        private static boolean isUnused(QueryClient client, int sessionId) {
-            try {
-                client.sessionKind(sessionId);
-                return false;
-            } catch (QueryException e) {
-                if (e.refusal().equals(Optional.of(RefusalReason.InvalidField))) {
-                    return true;
-                }
-                throw e;
-            }
         }
 
         static final class Rights {
@@ -166,16 +138,12 @@ public final class ApiKeyCommand {
         public Integer call() {
             List<SessionTerms> keys = venue().query(client -> client.apiKeys(accountId));
             if (json) {
-                ArrayNode all = JsonNodeFactory.instance.arrayNode();
-                keys.forEach(key -> all.add(toJson(key.key(), accountId, key.readOnly())
-                        .put("ordersPerSecond", key.ordersPerSecond())
-                        .put("revoked", key.disabled())));
-                out().println(all.toPrettyString());
+                out().println(Members.toJson(keys).toPrettyString());
             } else {
                 Table table = new Table("KEY", "RIGHTS", ">ORDERS/S", "STATE");
                 keys.forEach(key -> table.row(
                         key.key(),
-                        rights(key.readOnly()),
+                        Members.rights(key.readOnly()),
                         key.ordersPerSecond(),
                         key.disabled() ? "revoked" : "active"));
                 table.print(out());

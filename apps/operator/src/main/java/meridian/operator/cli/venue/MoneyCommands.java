@@ -2,31 +2,20 @@ package meridian.operator.cli.venue;
 
 import static meridian.operator.venue.Catalogue.money;
 
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
-import java.util.function.LongFunction;
 import meridian.client.Decimals;
-import meridian.client.OperatorClient;
-import meridian.client.References;
 import meridian.client.RejectedException;
-import meridian.client.RejectionText;
-import meridian.client.Response;
 import meridian.client.SessionException;
 import meridian.client.query.QueryException;
 import meridian.client.query.ReferenceData.Asset;
-import meridian.client.query.Transfer;
 import meridian.client.query.VenueState;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.cli.Table;
+import meridian.operator.office.Booking;
 import meridian.operator.venue.Catalogue;
 import meridian.operator.venue.Venue;
 import meridian.protocol.ReferenceText;
-import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.TransferKind;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,9 +23,6 @@ import picocli.CommandLine.Parameters;
 
 /** Money entering and leaving the venue. */
 public final class MoneyCommands {
-    private static final String MIGRATED =
-            "a transfer from before the venue was migrated, whose contents were not kept";
-
     private MoneyCommands() {}
 
     /** In words. It has seen every transfer that was confirmed before the call. */
@@ -44,22 +30,7 @@ public final class MoneyCommands {
         long now = venue.presentSequence();
         return venue.query(client -> client.atLeast(now)
                 .transfer(reference)
-                .map(transfer -> describe(transfer, new Catalogue(client.reference()))));
-    }
-
-    private static String describe(Transfer transfer, Catalogue catalogue) {
-        if (transfer.kind() == TransferKind.Unknown) {
-            return MIGRATED;
-        }
-        String money = catalogue.money(transfer.assetId(), transfer.amount());
-        String contents = switch (transfer.kind()) {
-            case Deposit -> "a deposit of " + money + " to account " + transfer.accountId();
-            case Withdrawal -> "a withdrawal of " + money + " from account " + transfer.accountId();
-            default -> "a payment of " + money + " to the insurance fund";
-        };
-        return contents + ", made by session " + transfer.sessionId() + " at "
-                + Instant.EPOCH.plusNanos(transfer.timeNanos()).truncatedTo(ChronoUnit.SECONDS) + " (sequence "
-                + transfer.sequence() + ")";
+                .map(transfer -> Booking.describe(transfer, new Catalogue(client.reference()))));
     }
 
     abstract static class MoneyCommand extends OperatorCommand {
@@ -72,35 +43,12 @@ public final class MoneyCommands {
         private String reference;
 
         /** Even a true repeat fails, so that a script does not pay out a second time. */
-        int move(String achievement, BiFunction<OperatorClient, String, CompletableFuture<Response.Done>> transfer) {
-            long number = References.of(reference);
+        int book(TransferKind kind, int accountId, Asset asset, String amount) {
+            Booking booking = new Booking(kind, accountId, asset, Decimals.parse(amount, asset.decimals()), reference);
             try {
-                return request(
-                        achievement,
-                        operator -> transfer.apply(operator, reference),
-                        Map.of(
-                                RejectReason.DuplicateReference,
-                                "nothing was moved: this very transfer with the reference '" + reference
-                                        + "' has already been carried out",
-                                RejectReason.ReferenceContentsUnknown,
-                                "nothing was moved: the reference '" + reference + "' was used for " + MIGRATED
-                                        + ". Only your own records can tell whether it was this one",
-                                RejectReason.WithdrawalsFrozen,
-                                "nothing was moved: withdrawals are frozen, for this account or for all. See 'meridian freeze --help'",
-                                RejectReason.VenueShortfall,
-                                "nothing was moved: the venue must first cover its losses. See docs/runbooks/negative-insurance-fund.md"));
+                return request(booking.achievement(), booking::send);
             } catch (RejectedException e) {
-                throw switch (e.rejection().reason()) {
-                    case ReferenceConflict ->
-                        new OperatorException("this transfer has NOT been carried out: the reference '" + reference
-                                + "' belongs to another" + lookUp(number) + " [ReferenceConflict]");
-                    case SimilarReference ->
-                        new OperatorException(
-                                "nothing was moved: the same transfer has been carried out under a reference that looks like '"
-                                        + reference + "'" + lookUp(e.rejection().detail())
-                                        + ". If this is a second one, give it a reference that differs in more than case, punctuation or leading zeros [SimilarReference]");
-                    default -> e;
-                };
+                throw new OperatorException(booking.explain(e.rejection(), this::lookUp), e);
             }
         }
 
@@ -124,19 +72,9 @@ public final class MoneyCommands {
         @Parameters(index = "2", paramLabel = "ASSET", description = "A symbol or an ID.")
         String symbol;
 
-        @Override
-        public Integer call() {
-            Asset asset = Catalogue.lookUp(venue(), listed -> listed.asset(symbol));
-            try {
-                return move(asset, Decimals.parse(amount, asset.decimals()));
-            } catch (RejectedException e) {
-                LongFunction<String> money = atoms -> Catalogue.money(asset, atoms);
-                throw new OperatorException(
-                        "nothing was moved: " + new RejectionText(money, money, money, money).of(e.rejection()), e);
-            }
+        int book(TransferKind kind) {
+            return book(kind, accountId, Catalogue.lookUp(venue(), listed -> listed.asset(symbol)), amount);
         }
-
-        abstract int move(Asset asset, long atoms);
     }
 
     @Command(
@@ -145,20 +83,16 @@ public final class MoneyCommands {
             footer = {"", "  ./meridian deposit 11 2500 USD --reference 'SEPA 2027-0114-77'"})
     public static final class Deposit extends AccountMoneyCommand {
         @Override
-        int move(Asset asset, long atoms) {
-            return move(
-                    "Deposited " + money(asset, atoms) + " to account " + accountId,
-                    (operator, reference) -> operator.deposit(accountId, asset.id(), atoms, reference));
+        public Integer call() {
+            return book(TransferKind.Deposit);
         }
     }
 
     @Command(name = "withdraw", description = "Debit an account. Account 0 holds the venue's fees.")
     public static final class Withdraw extends AccountMoneyCommand {
         @Override
-        int move(Asset asset, long atoms) {
-            return move(
-                    "Withdrew " + money(asset, atoms) + " from account " + accountId,
-                    (operator, reference) -> operator.withdraw(accountId, asset.id(), atoms, reference));
+        public Integer call() {
+            return book(TransferKind.Withdrawal);
         }
     }
 
@@ -170,10 +104,7 @@ public final class MoneyCommands {
         @Override
         public Integer call() {
             Asset asset = Catalogue.lookUp(venue(), listed -> listed.asset(Integer.toString(Catalogue.MARGIN_ASSET)));
-            long atoms = Decimals.parse(amount, asset.decimals());
-            return move(
-                    "Added " + money(asset, atoms) + " to the insurance fund",
-                    (operator, reference) -> operator.fundInsurance(atoms, reference));
+            return book(TransferKind.FundInsurance, 0, asset, amount);
         }
     }
 

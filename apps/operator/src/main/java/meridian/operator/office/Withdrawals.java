@@ -1,0 +1,168 @@
+package meridian.operator.office;
+
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import meridian.client.References;
+import meridian.client.query.QueryException;
+import meridian.client.query.ReferenceData.Asset;
+import meridian.client.query.Transfer;
+import meridian.protocol.sbe.RefusalReason;
+import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.TransferKind;
+
+/**
+ * Withdrawals that wait for approval. Their money waits in an account of the venue's, and their whole state is in the references of
+ * their transfers, so any server can finish what another has begun. Approving and cancelling use the same reference for different
+ * transfers, so the venue lets only one of them happen (journal/1141).
+ */
+public record Withdrawals(int holdingAccountId) {
+    public static final int LONGEST_REFERENCE = 100;
+
+    private static final Pattern OWN_REFERENCE = Pattern.compile("hold:.*|(held|end|void):[0-9]{6}:.*");
+
+    public enum State {
+        /** The money has left the customer's account, and has yet to reach the holding account. */
+        HOLDING,
+        HELD,
+        APPROVED,
+        /** The customer has the money back, and the holding account has yet to lose it. */
+        CANCELLING,
+        CANCELLED;
+
+        public String label() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public record Withdrawal(String reference, int accountId, Asset asset, long atoms) {
+        private Booking debit() {
+            return new Booking(TransferKind.Withdrawal, accountId, asset, atoms, "hold:" + reference);
+        }
+
+        /** With the account, or two customers' like references would look like one retyped at the holding account. */
+        private String referenceOf(String step) {
+            return "%s:%06d:%s".formatted(step, accountId, reference);
+        }
+
+        private Booking step(String step, TransferKind kind, int movedAccountId) {
+            return new Booking(kind, movedAccountId, asset, atoms, referenceOf(step));
+        }
+    }
+
+    /** Returns false if it had been held before. It may have been decided since. */
+    public boolean hold(Clerk clerk, Withdrawal withdrawal) {
+        requireHoldingAccount(clerk);
+        boolean isNew = clerk.carryOut(withdrawal.debit());
+        try {
+            park(clerk, withdrawal);
+        } catch (Refusal e) {
+            // A refusal would say that the customer still has the money.
+            throw Refusal.unavailable("the money has left the account, but the hold is unfinished: " + e.getMessage());
+        }
+        return isNew;
+    }
+
+    /** The venue checks its cover and its own freeze again. Returns false if it had been approved before. */
+    public boolean approve(Clerk clerk, Withdrawal withdrawal) {
+        int holder = park(clerk, withdrawal);
+        if (find(clerk, withdrawal.referenceOf("end")).isEmpty()
+                && clerk.query(client -> client.account(withdrawal.accountId())).withdrawalsFrozen()) {
+            throw new Refusal(
+                    422,
+                    RejectReason.WithdrawalsFrozen.name(),
+                    "withdrawals are frozen, for account " + withdrawal.accountId() + " or for all");
+        }
+        return decide(clerk, withdrawal.step("end", TransferKind.Withdrawal, holder), "cancelled");
+    }
+
+    /** Returns false if it had been cancelled before. While the venue refuses all withdrawals, it stays {@code CANCELLING}. */
+    public boolean cancel(Clerk clerk, Withdrawal withdrawal) {
+        int holder = park(clerk, withdrawal);
+        boolean isNew = decide(clerk, withdrawal.step("end", TransferKind.Deposit, withdrawal.accountId()), "approved");
+        // The customer has the money whatever comes of this, and the state shows whether it is still to be done.
+        clerk.attempt(withdrawal.step("void", TransferKind.Withdrawal, holder)::send);
+        return isNew;
+    }
+
+    private static boolean decide(Clerk clerk, Booking decision, String opposite) {
+        try {
+            return clerk.carryOut(decision);
+        } catch (Refusal e) {
+            throw e.code.equals(RejectReason.ReferenceConflict.name())
+                    ? new Refusal(409, "AlreadyDecided", "this withdrawal has been " + opposite)
+                    : e;
+        }
+    }
+
+    /** Returns the account that has the money, which is another if the server had another when it was held. */
+    private int park(Clerk clerk, Withdrawal withdrawal) {
+        try {
+            clerk.carryOut(withdrawal.step("held", TransferKind.Deposit, holdingAccountId));
+            return holdingAccountId;
+        } catch (Refusal e) {
+            if (!e.code.equals(RejectReason.ReferenceConflict.name())) {
+                throw e;
+            }
+            return find(clerk, withdrawal.referenceOf("held"))
+                    .filter(held -> held.kind() == TransferKind.Deposit
+                            && held.assetId() == withdrawal.asset().id()
+                            && held.amount() == withdrawal.atoms())
+                    .orElseThrow(() -> e)
+                    .accountId();
+        }
+    }
+
+    /** The block keeps held money from being traded, and shows that the account is no customer's that was named by a slip. */
+    private void requireHoldingAccount(Clerk clerk) {
+        try {
+            if (clerk.query(client -> client.account(holdingAccountId)).blocked()) {
+                return;
+            }
+        } catch (QueryException e) {
+            if (!e.refusal().equals(Optional.of(RefusalReason.UnknownAccount))) {
+                throw e;
+            }
+        }
+        throw Refusal.unavailable(
+                "the holding account " + holdingAccountId
+                        + " must be the venue's own: open it with 'meridian open-account', and block it with 'meridian kill-switch'");
+    }
+
+    public void requireCustomer(int accountId) {
+        if (accountId == holdingAccountId) {
+            throw new Refusal(422, "NotACustomer", "account " + accountId + " is the venue's own");
+        }
+    }
+
+    /** A customer may have chosen a deposit's reference, and it must not pass for a step of a withdrawal. */
+    public static String requireNotReserved(String reference) {
+        if (OWN_REFERENCE.matcher(reference).matches()) {
+            throw new IllegalArgumentException("references of this form are kept for withdrawals that are held");
+        }
+        return reference;
+    }
+
+    public static Withdrawal named(Clerk clerk, String reference) {
+        return find(clerk, "hold:" + reference)
+                .filter(debit -> debit.kind() == TransferKind.Withdrawal)
+                .map(debit ->
+                        new Withdrawal(reference, debit.accountId(), clerk.asset(debit.assetId()), debit.amount()))
+                .orElseThrow(() -> Refusal.notFound("no withdrawal has been held under that reference"));
+    }
+
+    public static State stateOf(Clerk clerk, Withdrawal withdrawal) {
+        Optional<Transfer> decision = find(clerk, withdrawal.referenceOf("end"));
+        if (decision.isEmpty()) {
+            return find(clerk, withdrawal.referenceOf("held")).isPresent() ? State.HELD : State.HOLDING;
+        }
+        if (decision.get().kind() == TransferKind.Withdrawal) {
+            return State.APPROVED;
+        }
+        return find(clerk, withdrawal.referenceOf("void")).isPresent() ? State.CANCELLED : State.CANCELLING;
+    }
+
+    private static Optional<Transfer> find(Clerk clerk, String reference) {
+        return clerk.query(client -> client.transfer(References.of(reference)));
+    }
+}

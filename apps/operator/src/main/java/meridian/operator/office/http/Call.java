@@ -1,0 +1,81 @@
+package meridian.operator.office.http;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.util.List;
+import java.util.regex.Pattern;
+import meridian.client.Decimals;
+import meridian.client.query.ReferenceData.Asset;
+import meridian.operator.office.Clerk;
+import meridian.operator.office.Refusal;
+
+/**
+ * One request of a member of staff.
+ *
+ * @param name what its path names, such as an account
+ * @param fields its body, or for a GET its query
+ */
+record Call(Clerk clerk, String name, String idempotencyKey, JsonNode fields) {
+    static final ObjectMapper JSON = JsonMapper.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .build();
+
+    private static final Pattern WHOLE = Pattern.compile("[0-9]{1,10}");
+    private static final Pattern AMOUNT = Pattern.compile("[0-9]{1,20}(\\.[0-9]{1,20})?");
+
+    static JsonNode parse(String body) {
+        try {
+            JsonNode fields = JSON.readTree(body.isBlank() ? "{}" : body);
+            if (!fields.isObject()) {
+                throw Refusal.invalid("the body must be a JSON object");
+            }
+            return fields;
+        } catch (JsonProcessingException e) {
+            throw Refusal.invalid("the body is not JSON: " + e.getOriginalMessage());
+        }
+    }
+
+    /** A misspelt field must not pass for one that was left out. */
+    void allowOnly(List<String> names) {
+        fields.fieldNames().forEachRemaining(field -> {
+            if (!names.contains(field)) {
+                throw Refusal.invalid("there is no field '" + field + "' here; there are " + names);
+            }
+        });
+    }
+
+    String text(String field) {
+        if (!fields.path(field).isTextual()) {
+            throw Refusal.invalid("give '" + field + "' as a string");
+        }
+        return fields.get(field).textValue();
+    }
+
+    int whole(String field, int least, int most) {
+        String text = fields.path(field).asText();
+        long number = WHOLE.matcher(text).matches() ? Long.parseLong(text) : -1;
+        if (number < least || number > most) {
+            throw Refusal.invalid("give '" + field + "' as a whole number from " + least + " to " + most);
+        }
+        return (int) number;
+    }
+
+    int whole(String field, int least, int most, int usual) {
+        return fields.has(field) ? whole(field, least, most) : usual;
+    }
+
+    /** A JSON number may have been rounded on its way. */
+    long atomsOf(Asset asset) {
+        String amount = text("amount");
+        long atoms = AMOUNT.matcher(amount).matches() ? Decimals.parse(amount, asset.decimals()) : 0;
+        if (atoms == 0) {
+            throw Refusal.invalid("give 'amount' as a positive decimal, such as \"2500.50\"");
+        }
+        return atoms;
+    }
+}

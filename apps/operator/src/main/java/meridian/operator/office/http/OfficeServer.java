@@ -1,0 +1,214 @@
+package meridian.operator.office.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.vertx.core.Future;
+import io.vertx.core.MultiMap;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.PemKeyCertOptions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import meridian.client.SessionException;
+import meridian.client.keys.MasterKey;
+import meridian.client.query.QueryException;
+import meridian.history.sql.Database;
+import meridian.operator.OperatorException;
+import meridian.operator.cluster.Cluster;
+import meridian.operator.office.Booking;
+import meridian.operator.office.Members;
+import meridian.operator.office.Refusal;
+import meridian.operator.office.Withdrawals;
+import meridian.operator.office.http.Endpoints.Route;
+import meridian.platform.Daemons;
+import meridian.platform.Keys;
+import meridian.protocol.sbe.RefusalReason;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The back office's HTTP API. It stores nothing, so any number can run and any can be killed. Each request has a thread, on which it may wait. */
+public final class OfficeServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(OfficeServer.class);
+    private static final int MOST_BODY_BYTES = 16 << 10;
+    private static final int MOST_REQUESTS = 256;
+    private static final int SILENCE_SECONDS = 120;
+    private static final String KEY_HEADER = "Idempotency-Key";
+
+    private final Staff staff;
+    private final List<Route> routes;
+    private final byte[] description = readDescription();
+    private final ExecutorService workers = new ThreadPoolExecutor(
+            0, MOST_REQUESTS, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), new Daemons("office"));
+    private final Vertx vertx = Vertx.vertx(new VertxOptions()
+            .setEventLoopPoolSize(1)
+            .setFileSystemOptions(
+                    new FileSystemOptions().setClassPathResolvingEnabled(false).setFileCachingEnabled(false)));
+
+    public OfficeServer(Cluster cluster, MasterKey master, int holdingAccountId, Optional<Database> history) {
+        staff = new Staff(cluster);
+        routes = new Endpoints(
+                        new Members(master, holdingAccountId),
+                        new Withdrawals(holdingAccountId),
+                        new EventFeed(history, cluster.config().id()))
+                .routes();
+    }
+
+    /** Returns the port. */
+    public int start(InetSocketAddress address, Optional<Keys.Identity> identity) {
+        HttpServerOptions options = new HttpServerOptions()
+                .setHttp2ClearTextEnabled(false)
+                .setHandle100ContinueAutomatically(true)
+                .setIdleTimeout(SILENCE_SECONDS);
+        identity.ifPresent(files -> options.setSsl(true)
+                .setKeyCertOptions(new PemKeyCertOptions()
+                        .setCertPath(files.certificate().toString())
+                        .setKeyPath(files.privateKey().toString())));
+        return vertx.createHttpServer(options)
+                .requestHandler(this::readBody)
+                .exceptionHandler(strangers -> {})
+                .listen(address.getPort(), address.getAddress().getHostAddress())
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join()
+                .actualPort();
+    }
+
+    private void readBody(HttpServerRequest request) {
+        Buffer body = Buffer.buffer();
+        request.exceptionHandler(hungUp -> {});
+        request.handler(piece -> {
+            if (body.appendBuffer(piece).length() > MOST_BODY_BYTES) {
+                request.handler(rest -> {}).endHandler(null);
+                send(request, Reply.of(new Refusal(413, "TooLarge", "a body may have " + MOST_BODY_BYTES + " bytes")))
+                        .onComplete(sent -> request.connection().close());
+            }
+        });
+        request.endHandler(ended -> serve(request, body.toString(StandardCharsets.UTF_8)));
+    }
+
+    private void serve(HttpServerRequest request, String body) {
+        if (request.path().equals("/openapi.yaml") && request.method().name().equals("GET")) {
+            request.response()
+                    .putHeader(HttpHeaders.CONTENT_TYPE, "application/yaml")
+                    .end(Buffer.buffer(description));
+            return;
+        }
+        try {
+            Supplier<Reply> work = route(request, body);
+            Future.fromCompletionStage(CompletableFuture.supplyAsync(work, workers), vertx.getOrCreateContext())
+                    .onComplete(reply -> send(request, reply), failure -> send(request, explain(failure.getCause())));
+        } catch (RuntimeException e) {
+            send(request, explain(e));
+        }
+    }
+
+    private Supplier<Reply> route(HttpServerRequest request, String body) {
+        String method = request.method().name();
+        for (Route route : routes) {
+            Matcher path = route.pattern().matcher(request.path());
+            if (route.method().equals(method) && path.matches()) {
+                // Only in a query does a plus stand for a blank.
+                String name = path.groupCount() == 0
+                        ? ""
+                        : URLDecoder.decode(path.group(1).replace("+", "%2B"), StandardCharsets.UTF_8);
+                boolean changes = !method.equals("GET");
+                if (changes && !request.params().isEmpty()) {
+                    throw Refusal.invalid("a change takes its fields in the body, and has no query");
+                }
+                JsonNode fields = changes ? Call.parse(body) : fieldsOf(request.params());
+                String key = changes ? idempotencyKey(request) : "";
+                String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
+                return () -> staff.as(authorization, clerk -> {
+                    Call call = new Call(clerk, name, key, fields);
+                    call.allowOnly(route.fields());
+                    return route.answer().apply(call);
+                });
+            }
+        }
+        throw Refusal.notFound("there is no such method and path; see /openapi.yaml");
+    }
+
+    private static JsonNode fieldsOf(MultiMap query) {
+        ObjectNode fields = Reply.object();
+        query.forEach(field -> fields.put(field.getKey(), field.getValue()));
+        return fields;
+    }
+
+    /** No page of another site can send this header, so a browser that knows the password makes no change for it. */
+    private static String idempotencyKey(HttpServerRequest request) {
+        List<String> keys = request.headers().getAll(KEY_HEADER);
+        if (keys.size() != 1 || !keys.get(0).matches("[ -~]{1," + Booking.LONGEST_REFERENCE + "}")) {
+            throw Refusal.invalid("a change needs one header " + KEY_HEADER + ", of 1 to " + Booking.LONGEST_REFERENCE
+                    + " printable ASCII characters");
+        }
+        return keys.get(0);
+    }
+
+    private static Reply explain(Throwable failure) {
+        if (failure instanceof Refusal refusal) {
+            return Reply.of(refusal);
+        }
+        if (failure instanceof IllegalArgumentException) {
+            return Reply.of(Refusal.invalid(failure.getMessage()));
+        }
+        if (failure instanceof QueryException query
+                && query.refusal().equals(Optional.of(RefusalReason.UnknownAccount))) {
+            return Reply.of(Refusal.notFound("there is no such account"));
+        }
+        if (failure instanceof RejectedExecutionException) {
+            return Reply.of(Refusal.unavailable("the server has " + MOST_REQUESTS + " requests under way"));
+        }
+        if (failure instanceof QueryException
+                || failure instanceof SessionException
+                || failure instanceof OperatorException) {
+            return Reply.of(Refusal.unavailable(failure.getMessage()));
+        }
+        LOG.error("a request has failed", failure);
+        return Reply.of(new Refusal(500, "InternalError", "the server's log has the cause"));
+    }
+
+    private static Future<Void> send(HttpServerRequest request, Reply reply) {
+        if (reply.status() == 401) {
+            request.response().putHeader("WWW-Authenticate", "Basic realm=\"meridian\"");
+        }
+        return request.response()
+                .setStatusCode(reply.status())
+                .putHeader(HttpHeaders.CONTENT_TYPE, "application/json")
+                .putHeader(HttpHeaders.CACHE_CONTROL, "no-store")
+                .end(reply.body().toString());
+    }
+
+    private static byte[] readDescription() {
+        try (InputStream text = OfficeServer.class.getResourceAsStream("openapi.yaml")) {
+            return text.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        vertx.close().await();
+        workers.shutdownNow();
+        staff.close();
+    }
+}

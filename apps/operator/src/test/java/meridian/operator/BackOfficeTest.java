@@ -1,0 +1,399 @@
+package meridian.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import meridian.history.sql.Database;
+import meridian.operator.cluster.Await;
+import meridian.operator.local.Launch;
+import meridian.operator.local.LocalCluster;
+import meridian.operator.office.http.OfficeServer;
+import meridian.operator.venue.ExampleVenue;
+import meridian.operator.venue.MasterKeyFile;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import meridian.platform.config.DatabaseFile;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A venue's own systems at two servers of the HTTP API, and its staff with CSV files. Each test has its own accounts. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class BackOfficeTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final int HOLDING = 7;
+    private static final String HEADER = "kind,account,amount,asset,reference\n";
+
+    private record Answer(int status, JsonNode body) {
+        String text(String field) {
+            return body.path(field).asText();
+        }
+    }
+
+    /** A member of staff at one server. It repeats a request as the manual says. */
+    private final class Desk {
+        private final int port;
+        private final String login;
+
+        Desk(int port, String login) {
+            this.port = port;
+            this.login = login;
+        }
+
+        Answer get(String path) {
+            return call("GET", path, "unused", "");
+        }
+
+        Answer post(String path, String key, String body) {
+            return call("POST", path, key, body);
+        }
+
+        HttpRequest request(String method, String path, String key, String body) {
+            return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v1" + path))
+                    .header(
+                            "Authorization",
+                            "Basic " + Base64.getEncoder().encodeToString(login.getBytes(StandardCharsets.UTF_8)))
+                    .header("Idempotency-Key", key)
+                    .method(method, HttpRequest.BodyPublishers.ofString(body))
+                    .build();
+        }
+
+        Answer call(String method, String path, String key, String body) {
+            HttpRequest request = request(method, path, key, body);
+            return Await.found(
+                    path,
+                    PATIENCE,
+                    "it is unavailable",
+                    () -> Optional.of(send(request))
+                            .filter(answer -> answer.status() != 503 && answer.status() != 429));
+        }
+    }
+
+    private final HttpClient http = HttpClient.newHttpClient();
+    private final List<OfficeServer> servers = new ArrayList<>();
+    private Path home;
+    private LocalCluster cluster;
+    private int firstPort;
+    private Desk first;
+    private Desk second;
+
+    @BeforeAll
+    void start(@TempDir Path directory) {
+        home = directory;
+        ClusterLayout layout = new ClusterLayout(directory.resolve("cluster"))
+                .nodes(NodeRole.SEQUENCER, 3)
+                .nodes(NodeRole.RELAY, 1)
+                .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY, NodeRole.RISK, NodeRole.SNAPSHOTTER), 1)
+                .nodes("frontend", Set.of(NodeRole.ORDERS, NodeRole.QUERIES), 1)
+                .nodes(NodeRole.HISTORY, 1);
+        cluster = LocalCluster.create(layout, node -> Launch.supervised().withFlags("-XX:TieredStopAtLevel=1"));
+        cluster.form(Set.of());
+        cluster.awaitReady(PATIENCE);
+        ExampleVenue.seed(cluster.venue());
+        if (!MasterKeyFile.beside(cluster.clusterFile()).exists()) {
+            succeed("api-key init");
+        }
+        succeed("open-account " + HOLDING);
+        succeed("kill-switch " + HOLDING);
+        firstPort = serve(HOLDING);
+        first = new Desk(firstPort, staff(40, "custody,members"));
+        second = new Desk(serve(HOLDING), staff(41, "custody,members"));
+    }
+
+    @AfterAll
+    void stop() {
+        servers.forEach(OfficeServer::close);
+        cluster.close();
+    }
+
+    @Test
+    void aSignUpThatIsRepeatedAtAnotherServerGivesTheSameAccountAndKey() {
+        Answer made = first.post("/accounts", "ann", "{\"rights\":\"trade\"}");
+        Answer again = second.post("/accounts", "ann", "{\"rights\":\"trade\"}");
+
+        assertThat(List.of(made.status(), again.status())).containsExactly(201, 200);
+        assertThat(List.of("account", "key", "secret"))
+                .allMatch(field -> again.text(field).equals(made.text(field)));
+        assertThat(first.post("/accounts", "ann", "{}").text("code")).isEqualTo("KeyConflict");
+        assertThat(first.post("/accounts", "ben", "{}").text("account")).isNotEqualTo(made.text("account"));
+
+        String keys = "/accounts/" + made.text("account") + "/keys";
+        assertThat(first.post(keys, "ann", "").status()).isEqualTo(201);
+        assertThat(first.call("DELETE", "/keys/" + made.text("key"), "x", "").status())
+                .isEqualTo(200);
+        assertThat(first.get(keys).body().findValuesAsText("revoked")).containsExactlyInAnyOrder("true", "false");
+        assertThat(first.post("/accounts", "ann", "{\"rights\":\"trade\"}")
+                        .body()
+                        .has("secret"))
+                .isFalse();
+    }
+
+    @Test
+    void staffCanDoOnlyWhatTheirRolesAllow() {
+        int account = signUp("cat", "10");
+        first.post("/withdrawals", "cat-out", money(account, "4"));
+        Desk custodian = new Desk(firstPort, staff(42, "custody"));
+        Desk registrar = new Desk(firstPort, staff(43, "members"));
+
+        assertThat(custodian.post("/accounts", "cat", "{}").status())
+                .as("a repeat has the secret")
+                .isEqualTo(403);
+        assertThat(registrar.post("/deposits", "cat-2", money(account, "1")).status())
+                .isEqualTo(403);
+        assertThat(registrar.post("/withdrawals/cat-out/approve", "x", "").status())
+                .isEqualTo(403);
+        assertThat(new Desk(firstPort, "40:wrong").get("/events").status()).isEqualTo(401);
+        assertThat(new Desk(firstPort, "11:" + cluster.passwords().of(11))
+                        .get("/events")
+                        .status())
+                .isEqualTo(403);
+
+        succeed("disable-session 42");
+        assertThat(custodian.post("/deposits", "cat-3", money(account, "1")).status())
+                .isEqualTo(401);
+        assertThat(custodian.get("/events").status()).isEqualTo(401);
+        assertThat(balance(account)).isEqualByComparingTo("6");
+    }
+
+    @Test
+    void aDepositIsBookedOnceByWhicheverWayItComes() throws IOException {
+        int account = signUp("dan", "10");
+
+        assertThat(second.post("/deposits", "dan-in", money(account, "10")).text("repeated"))
+                .isEqualTo("true");
+        assertThat(first.post("/deposits", "dan-in", money(account, "11")).status())
+                .isEqualTo(409);
+        assertThat(load("transfers", HEADER + "deposit," + account + ",10,USD,dan-in")
+                        .output())
+                .contains("before: 1.");
+        assertThat(List.of(
+                        money(account, "-1"), money(account, "1e3"), money(account, "0.0000001"), "{\"amout\":1}", "["))
+                .allMatch(body -> first.post("/deposits", "dan-2", body).status() == 400);
+        assertThat(first.post("/deposits", "end:000011:out", money(account, "1"))
+                        .status())
+                .isEqualTo(400);
+        assertThat(first.post("/deposits", "dan-2", money(HOLDING, "1")).text("code"))
+                .isEqualTo("NotACustomer");
+        assertThat(balance(account)).isEqualByComparingTo("10");
+    }
+
+    @Test
+    void heldMoneyCannotBeSpentAndAFreezeStopsItsApproval() {
+        int account = signUp("eve", "10");
+        assertThat(first.post("/withdrawals", "eve/1", money(account, "7")).text("state"))
+                .isEqualTo("held");
+        assertThat(first.post("/withdrawals", "eve/2", money(account, "7")).text("code"))
+                .isEqualTo("InsufficientFunds");
+
+        succeed("freeze " + account);
+        assertThat(first.post("/withdrawals/eve%2F1/approve", "x", "").text("code"))
+                .isEqualTo("WithdrawalsFrozen");
+        succeed("freeze --all");
+        assertThat(first.post("/withdrawals/eve%2F1/cancel", "x", "").text("state"))
+                .isEqualTo("cancelling");
+        assertThat(balance(account)).isEqualByComparingTo("10");
+        succeed("freeze --all --release");
+
+        assertThat(first.post("/withdrawals/eve%2F1/cancel", "x", "").text("state"))
+                .isEqualTo("cancelled");
+        assertThat(first.post("/withdrawals/eve%2F1/approve", "x", "").text("code"))
+                .isEqualTo("AlreadyDecided");
+        assertThat(balance(account)).isEqualByComparingTo("10");
+    }
+
+    @Test
+    void nothingIsHeldInAnAccountThatCanTrade() {
+        int account = signUp("ida", "10");
+        Desk misled = new Desk(serve(ExampleVenue.BOB), staff(45, "custody"));
+
+        assertThat(send(misled.request("POST", "/withdrawals", "ida-out", money(account, "1")))
+                        .text("message"))
+                .contains("kill-switch");
+        assertThat(balance(account)).isEqualByComparingTo("10");
+    }
+
+    @Test
+    void aHoldWhoseServerDiedHalfWayCanBeFinished() {
+        int account = signUp("fay", "10");
+        succeed("withdraw " + account + " 3 USD --reference hold:fay-out");
+
+        assertThat(Await.found(
+                                "the hold",
+                                PATIENCE,
+                                "it is unknown",
+                                () -> Optional.of(second.get("/withdrawals/fay-out"))
+                                        .filter(answer -> answer.status() == 200))
+                        .text("state"))
+                .isEqualTo("holding");
+        assertThat(second.post("/withdrawals/fay-out/approve", "x", "").text("state"))
+                .isEqualTo("approved");
+        assertThat(balance(account)).isEqualByComparingTo("7");
+    }
+
+    @Test
+    void aFileNamesItsBadRowsAndPaysNothingTwice() throws IOException {
+        assertThat(load("accounts", "account\n501\n11").output()).contains("opened: 1.", "as they are: 1.");
+        Shell.Result malformed = load("transfers", HEADER + "deposit,501,5,USD,f-1\ndeposit,501,five,USD,f-2");
+        assertThat(malformed.output()).contains("row 3: the amount 'five'", "nothing was loaded");
+
+        String file = HEADER + "deposit,501,5,USD,f-1\ndeposit,900000,5,USD,f-2\nwithdrawal,501,2,USD,f-3";
+        Shell.Result loaded = load("transfers", file);
+        assertThat(loaded.status()).isEqualTo(1);
+        assertThat(loaded.output()).contains("row 3: nothing was moved: there is no account 900000", "booked: 2.");
+        assertThat(load("transfers", file).output()).contains("booked: 0. Booked before: 2. Refused: 1.");
+        assertThat(balance(501)).isEqualByComparingTo("3");
+    }
+
+    @Test
+    void aRateLimitOnlySlowsALoad() throws IOException {
+        succeed("open-account 601");
+        succeed("open-session 44 --kind operator --orders-per-second 200 --burst 3");
+        String rows = IntStream.range(0, 20)
+                .mapToObj(row -> "deposit,601,5,USD,slow-in-" + row + "\nwithdrawal,601,5,USD,slow-out-" + row + "\n")
+                .collect(Collectors.joining());
+
+        assertThat(load("transfers --as 44", HEADER + rows).output())
+                .contains("booked: 40. Booked before: 0. Refused: 0.");
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void throughAFailoverEachWithdrawalEndsOneWayAndTheStreamHasEverything() {
+        int account = signUp("gus", "100");
+        Shell.succeedInTime(cluster.directory(), "order sell 0.01 BTC-USD 60000 --session 12");
+        Shell.succeedInTime(cluster.directory(), "order buy 0.01 BTC-USD 60000 --session 11");
+        List<JsonNode> events = new ArrayList<>();
+        String cursor = read(first, "", events);
+        int approved = 0;
+        for (int round = 0; round < 10; round++) {
+            String path = "/withdrawals/gus-" + round;
+            first.post("/withdrawals", "gus-" + round, money(account, "1"));
+            var approval = CompletableFuture.supplyAsync(() -> first.post(path + "/approve", "x", ""));
+            var cancel = CompletableFuture.supplyAsync(() -> Await.found(
+                    "the hold",
+                    PATIENCE,
+                    "it is unknown",
+                    () -> Optional.of(second.post(path + "/cancel", "x", ""))
+                            .filter(answer -> answer.status() != 404)));
+            if (round == 5) {
+                cluster.process(cluster.cluster().awaitLeader(PATIENCE).node().name())
+                        .kill();
+            }
+            assertThat(List.of(approval.join().status(), cancel.join().status()))
+                    .containsExactlyInAnyOrder(200, 409);
+            approved += approval.join().status() == 200 ? 1 : 0;
+        }
+        assertThat(succeed("reconcile")).contains("no difference");
+        long end = cluster.venue().presentSequence();
+        while (Long.parseLong(cursor.split("-", -1)[1]) < end) {
+            cursor = read(second, "&after=" + cursor, events);
+        }
+
+        assertThat(balance(account)).isEqualByComparingTo(BigDecimal.valueOf(100 - approved));
+        assertThat(sum(events, "to", account).subtract(sum(events, "from", account)))
+                .isEqualByComparingTo(balance(account));
+        assertThat(sum(events, "to", HOLDING).subtract(sum(events, "from", HOLDING)))
+                .isEqualByComparingTo(balance(HOLDING));
+        assertThat(events).extracting(event -> event.get("sequence").asLong()).isSorted();
+        assertThat(events)
+                .doesNotHaveDuplicates()
+                .anyMatch(event -> event.get("type").asText().equals("fill"));
+    }
+
+    private static String read(Desk desk, String after, List<JsonNode> events) {
+        Answer page = desk.get("/events?limit=7&wait=1" + after);
+        page.body().get("events").forEach(events::add);
+        return page.text("next");
+    }
+
+    private static BigDecimal sum(List<JsonNode> events, String side, int account) {
+        return events.stream()
+                .filter(event -> event.path(side).asInt() == account)
+                .map(event -> new BigDecimal(event.get("amount").asText()))
+                .reduce(BigDecimal.ZERO, BigDecimal::add);
+    }
+
+    private int signUp(String name, String deposit) {
+        int account = first.post("/accounts", name, "{}").body().get("account").asInt();
+        assertThat(first.post("/deposits", name + "-in", money(account, deposit))
+                        .status())
+                .isIn(200, 201);
+        return account;
+    }
+
+    private BigDecimal balance(int account) {
+        long now = cluster.venue().presentSequence();
+        JsonNode body = Await.found(
+                "a fresh answer",
+                PATIENCE,
+                "it is old",
+                () -> Optional.of(first.get("/accounts/" + account).body())
+                        .filter(answer -> answer.get("sequence").asLong() >= now));
+        return new BigDecimal(body.at("/balances/0/balance").asText("0"));
+    }
+
+    private static String money(int account, String amount) {
+        return "{\"account\":%d,\"asset\":\"USD\",\"amount\":\"%s\"}".formatted(account, amount);
+    }
+
+    private Shell.Result load(String command, String text) throws IOException {
+        return Shell.on(cluster.directory(), "load-" + command + " " + Files.writeString(home.resolve("a.csv"), text));
+    }
+
+    private int serve(int holdingAccountId) {
+        OfficeServer server = new OfficeServer(
+                cluster.cluster(),
+                MasterKeyFile.beside(cluster.clusterFile()).read(),
+                holdingAccountId,
+                Optional.of(Database.of(DatabaseFile.read(DatabaseFile.beside(cluster.clusterFile())))));
+        servers.add(server);
+        return server.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty());
+    }
+
+    private String staff(int sessionId, String roles) {
+        succeed("open-session " + sessionId + " --kind operator --roles " + roles);
+        return sessionId + ":" + cluster.passwords().of(sessionId);
+    }
+
+    private Answer send(HttpRequest request) {
+        HttpResponse<String> response =
+                http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+        try {
+            return new Answer(response.statusCode(), new ObjectMapper().readTree(response.body()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private String succeed(String command) {
+        return Shell.succeed(cluster.directory(), command);
+    }
+}
