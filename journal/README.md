@@ -461,6 +461,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1091](1091-the-web-and-fix-on-shared-connections.md) The web server and FIX on shared connections
 - [1110](1110-what-limits-a-crash-on-one-machine.md) What limits a crash on one machine
 - [1130](1130-a-host-that-withholds-the-processors.md) A host that withholds the processors
+- [1131](1131-leads-after-the-new-consensus.md) Leads after the new consensus, shared connections and attached stops
 - [1140](1140-loading-from-csv.md) Loading from CSV
 - [1141](1141-a-back-office-that-stores-nothing.md) A back office that stores nothing
 - [1142](1142-reversals-and-busts.md) Reversing a deposit and busting a trade: a design
