@@ -89,6 +89,13 @@ Quiet runs without a change executed 281,000 a second over 20 s, and 253,000 ove
 We also had desks [touch their sessions ahead](../experiments/touching-sockets) again, deeper than in [068](068-what-a-socket-costs.md), since a full desk has ten times as many to overlap. The profile promised 9% of the thread.
 In one run on a busy Zen 5 machine, two desks with it spent 38% of their time outside the kernel, and two without it 38 and 40%. That is at most 2%, for a method on five interfaces, so it was not kept.
 
+## The whole, at the end
+
+[Three checked runs](../docs/performance.md#the-crash-beside-050) of eb404674 took turns with 908eb3d2, and show no gain. One was spoilt by its host. In the other two, the compilers of the front ends for orders took 0.77 and 0.78 processors in the first 3 s, against 1.2 to 1.9.
+All compilers took 0.87 and 0.95 over the fall, against 1.08 to 1.19. The threads for feeds, clearing and the gateway role together took about 0.2 more, and the consensus 0.06 less.
+
+**Those two runs had 2,497 and 207 late outcomes, against at most 17.** We did not see when they came. The second with the worst p99 was one of the first two of the fall, at 2.1 and 1.7 s. That commit also has a new consensus, a shorter path, shared connections and the options above, and none was taken out to find the cause. That is the next thing to do.
+
 ## Wrong guesses
 
 - That the desks' small pages cost much. Their misses are of the cache, and most are the kernel's.
