@@ -12,7 +12,7 @@ It ran on full processors, so it says nothing about the two seconds. It did not 
 | Seen | State |
 |---|---|
 | Four of six runs with a paused leader had late outcomes, and one waited 14.9 s | Not examined |
-| The outsider's `annex` reported `annex-replay-acted` 21 times | The three that it printed were replays of an order whose rejection was final, and which got that rejection again. The checker's list of answers to a replay lacks 170210. The others were not read |
+| The outsider's `annex` reported `annex-replay-acted` 21 times | The three that it printed were replays of an order whose rejection was final, and which got that rejection again. The manual says so, and the checker now allows exactly the first rejection again. The others were not read |
 | The outsider's `short` reported `wrong-repeat` and `wrong-gate` once | LK1 gives the first, but the run kept no record. The checker also takes a receipt for kept at the next heartbeat, even while repeats are owed |
 | A new web server with 400 keys refused many orders at a venue of 0.5.0 | With 40 keys it refused none. Not examined |
 | With its clients on shared connections, a scene of `StormTest` waited 2,285 ms | Unexplained. The committed test gives each client a connection of its own |

@@ -16,6 +16,11 @@ CHANGES = {"create": "entered", "amend": "replaced", "cancel": "cancelled"}
 RETRIED_BY_CCXT_USERS = ("RequestTimeout", "NetworkError", "ExchangeNotAvailable", "RateLimitExceeded", "InvalidNonce")
 
 
+def repeats_a_rejection(replay: Message) -> bool:
+    """Every copy of an order that was rejected gets that rejection."""
+    return bool(replay["verb"] == "create" and replay.get("first") and replay.get("retCode") == replay["first"])
+
+
 def integer(decimal: str) -> int:
     return int(Decimal(decimal) * 100)
 
@@ -52,7 +57,8 @@ class WebAnswers:
             self.record.expect(entry["message"].get("retCode") != HISTORY_LOST or self.record.may_give_up_records, "loss-invented", entry)
         for entry in self.record.entries["replay"]:
             self.record.counts["web replays"] += 1
-            self.record.expect(entry["message"].get("retCode", UNKNOWN) in ANSWERS_TO_A_REPLAY, "replay-acted", self.record.where(entry["at"]), entry)
+            did_nothing = entry["message"].get("retCode", UNKNOWN) in ANSWERS_TO_A_REPLAY or repeats_a_rejection(entry["message"])
+            self.record.expect(did_nothing, "replay-acted", self.record.where(entry["at"]), entry)
         connections: dict[int, list[Message]] = defaultdict(list)
         for entry in self.record.entries["stream"]:
             connections[entry["number"]].append(entry)
