@@ -30,3 +30,23 @@ It ran on full processors, so it says nothing about the two seconds. It did not 
 
 Since roles run ahead, the plant `ANSWER_BEFORE_CERTIFICATION` raises other alarms first, and its own only at seed 179. That search filled the JVM's code cache, which stopped the compiler and held up the whole build, so the cache is now larger.
 A plant that only answers early, and does not also move `released` back, would be found sooner.
+
+## Late outcomes in a crash
+
+[Journal 1110](1110-what-limits-a-crash-on-one-machine.md) found more late outcomes at eb404674 than at 908eb3d2. To see which changes caused that, we ran `crash.toml` at 61da1fc0b and 4b9be53a7, in turns on one machine of 32 processors.
+
+| Commit | Verdict | Late | Shed | p99, ms | Worst wait, ms | µs a request | Withheld in the phases, s |
+|---|---|---|---|---|---|---|---|
+| 61da1fc0b | Failed | 3,377 | 28% | 1,843 | 3,883 | 89 | 417 |
+| 4b9be53a7 | Failed | 29,708 | 40% | 2,277 | 3,899 | 98 | 708 |
+| 61da1fc0b | Cut off during the check | | | 1,892 | 3,621 | | 1,932 in the whole run |
+| 4b9be53a7 | Failed | 202 | 22% | 1,720 | 3,637 | 84 | 293 |
+| 61da1fc0b | Failed | 1,543 | 29% | 1,851 | 3,588 | 89 | 507 |
+| 4b9be53a7 | Passed | 0 | 2% | 655 | 1,474 | 73 | 2 |
+
+No answer was wrong. Shedding followed the withheld time at both commits, and only one run was quiet, so these runs do not answer the question.
+
+## The arbiter's drills
+
+On a quiet machine the outsider's `arbiter` and `arbiter-2` held every promise, with the product of 4b9be53a7. At 2,000 requests a second, the worst wait for a lost site was 0.5 to 1.9 s over eight ways of losing it.
+An earlier run of `arbiter` had failed only on the checker's list of answers to a replay.
