@@ -19,6 +19,7 @@ import meridian.stream.block.HistoryEnd;
  * {@code journal/011}, the model in {@code docs/models/rejoin.pml}. Any thread may call.
  */
 public final class RejoinGuard {
+    private static final String FIRST_ANSWERS = "the first answers of its peers";
     private static final String THE_RELAYS = "the relays to say how far the stream went";
 
     private static final String FOREIGN_LOG =
@@ -36,7 +37,7 @@ public final class RejoinGuard {
     private Position recovery = Position.NONE;
     private List<Integer> outdated = List.of();
     private Position floor = Position.NONE;
-    private String waitingFor = "the first answers of its peers";
+    private String waitingFor = FIRST_ANSWERS;
 
     /** @param founding the operator says that the cluster is new, so that empty disks have lost nothing */
     public RejoinGuard(boolean founding) {
@@ -339,6 +340,7 @@ public final class RejoinGuard {
         overridden = false;
         lostData = false;
         floor = Position.NONE;
+        waitingFor = FIRST_ANSWERS;
     }
 
     public synchronized boolean isSurveyed() {

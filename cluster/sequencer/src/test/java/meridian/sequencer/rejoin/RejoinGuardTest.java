@@ -34,6 +34,21 @@ class RejoinGuardTest {
     }
 
     @Test
+    void aDoubtThatWasSettledIsNotGivenAsTheReasonForTheNext() {
+        Report own = report(1, 4, 90);
+        List<Report> peers = List.of(report(2, 4, 90, SURVEYED, LEADS), report(3, 4, 90, SURVEYED));
+        lives = lives.with(1, 10);
+        guard.consider(own, List.of(report(2, 4, 90, SURVEYED, LEADS)));
+        assertThat(guard.whyNotTrusted().orElseThrow()).contains("been replaced");
+        guard.consider(own, peers);
+        assertThat(guard.isTrusted()).isTrue();
+
+        guard.distrust(false);
+
+        assertThat(guard.whyNotTrusted()).contains("waiting for the first answers of its peers");
+    }
+
+    @Test
     void aLogThatRunsBeyondThatOfItsTermsLeaderIsNotTrusted() {
         guard.consider(report(1, 4, 500), List.of(report(2, 4, 90, SURVEYED, LEADS), report(3, 4, 90, SURVEYED)));
 
