@@ -15,6 +15,7 @@ import meridian.platform.node.LiveNode;
 import meridian.stream.log.StreamLog;
 import meridian.stream.relay.Relay;
 import org.agrona.IoUtil;
+import org.slf4j.LoggerFactory;
 
 /**
  * The operator of a lone relay that is in the cluster file, and that the test has never started. It is named as lost in a command,
@@ -33,7 +34,7 @@ final class UnusedRelay implements AutoCloseable {
         relay = relays.get(0);
         withoutSequencers = new ClusterConfig(clusterName, "", relays, file.settings());
         if (relays.size() == 1) {
-            var unused = watcher.scheduleWithFixedDelay(this::review, 20, 20, TimeUnit.MILLISECONDS);
+            var unused = watcher.scheduleWithFixedDelay(this::reviewOrLog, 20, 20, TimeUnit.MILLISECONDS);
         } else {
             watcher.shutdown();
         }
@@ -53,10 +54,21 @@ final class UnusedRelay implements AutoCloseable {
         return !watcher.isShutdown() && (running != null || Files.notExists(StreamLog.directoryIn(relay.directory())));
     }
 
+    /** The executor would drop an exception, and never review again. */
+    private void reviewOrLog() {
+        try {
+            review();
+        } catch (RuntimeException e) {
+            LoggerFactory.getLogger(UnusedRelay.class).error("the unused relay could not be started or stopped", e);
+        }
+    }
+
     private synchronized void review() {
-        if (running == null && isUnused() && members.stream().anyMatch(UnusedRelay::waitsForIt)) {
-            running = LiveNode.embedded(withoutSequencers, relay.name());
-            Relay.start(running);
+        if (members.stream().anyMatch(UnusedRelay::waitsForIt)) {
+            if (running == null && isUnused()) {
+                running = LiveNode.embedded(withoutSequencers, relay.name());
+                Relay.start(running);
+            }
         } else if (members.isEmpty()
                 || members.stream()
                         .anyMatch(member -> member.admin().reasonsNotReady().isEmpty())) {
