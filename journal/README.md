@@ -465,6 +465,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1140](1140-loading-from-csv.md) Loading from CSV
 - [1141](1141-a-back-office-that-stores-nothing.md) A back office that stores nothing
 - [1142](1142-reversals-and-busts.md) Reversing a deposit and busting a trade: a design
+- [1280](1280-where-the-targets-time-goes.md) Where the target's time goes
 
 ## Bugs
 

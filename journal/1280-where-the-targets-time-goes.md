@@ -1,0 +1,77 @@
+# 1280: Where the target's time goes
+
+## The questions, each written before its runs
+
+1. `target.toml` has not run on this design: our own Raft, shared connections, and desks that compare the witnesses. It does not fit on one machine. On at most 165 processors, where the sizing page lists 220, does it meet its marks?
+   Which steps take a typical order's time, which take that of the slowest, and which thread has no room? Where does the ramp saturate? Is release 0.5.0 any different on the same machines?
+
+## 1. At a54928fff
+
+The venue had 38 virtual machines with 163 processors, and 41 more with two each made the load. [The scripts](../experiments/machines/README.md#where-the-time-goes) marked the order path, and async-profiler sampled the fall. There was no TLS.
+**These machines were Zen 3, and their hosts withheld 26 of the venue's processors throughout.** Those of [680](680-the-target-on-the-release.md) were Zen 5, so the two do not compare. We left out 0.5.0, because our first start had wasted the time for it.
+
+| Machines | Processors each | Busy in the fall | Of that, the links' tunnels and the kernel's threads | Withheld: mean, most | Most MB a second, in or out | A bare echo then: p50, p99 |
+|---|---|---|---|---|---|---|
+| 3 sequencers | 4 | 1.8 | 0.9 | 0.5, 0.7 | 42 | 3.6, 17 ms |
+| 3 witnesses | 6 | 3.2 | 1.0 | 0.6, 1.5 | 69 | 4.2, 20 |
+| 3 risk replicas | 5 | 2.5 | 0.6 | 0.2, 0.4 | 34 | 2.7, 12 |
+| 3 publishers | 6 | 3.3 | 0.8 | 1.2, 1.8 | 232 | 5.8, 36 |
+| 2 snapshotters | 5 | 2.7 | 0.6 | 1.0, 1.4 | 113 | 4.8, 28 |
+| 18 front ends for orders | 3 | 1.6 | 1.1 | 0.6, 1.8 | 12 | 8.4, 83 |
+| 6 other front ends | 6 | 2.5 | 1.0 | 1.1, 2.9 | 151 | 5.0, 58 |
+| 41 of the load | 2 | 1.0 | 0.7 | 0.4, 1.1 | 44 | 11.6, 141 |
+
+**`target.toml` failed.** No answer was wrong, lost or repeated, but 223,685 were late, and market data and drop copy were up to 56 s behind. The ramp was stopped before its check had ended.
+
+| | Offered a second | Executed | p50, ms | p99 | Worst wait | The limit, and how it was counted |
+|---|---|---|---|---|---|---|
+| The fall | 600,000 | 387,000 | 163 | 1,720 | 6,652 | 445,000: the deciding thread took 2.0 µs for each of 440,000 records a second, and 1.15 records make a request |
+| Without the leader's zone | 600,000 | 420,000 | 193 | 1,958 | 4,588 | 530,000, likewise. The two witnesses that were left ran for 78% of the time |
+| The ramp, at 300,000 | 300,000 | All | 23 | 72 | 200 | 4 ms on idle links: six crossings of 0.55 ms, and two fsyncs of 0.35. On these links under that load it is 9.5 ms |
+| The ramp, saturated | 800,000 to 1,300,000 | 574,000 to 600,000 | | 758 to 995 | 1,794 | 650,000: 1.5 µs a record, with 200,000 accounts |
+
+### An order's steps
+
+Times are in ms, and each is the mean over the orders near the median, or over the slowest 1%. A step in italics crosses the network. Orders that the library refused have no steps.
+
+| Step | Kind | The ramp at 300,000: typical | Slowest 1% | The fall: typical | Slowest 1% |
+|---|---|---|---|---|---|
+| The load's own lateness | Waiting for its pace | 0.8 | 7.3 | 2.9 | 5.9 |
+| *To the desk* | Sending | 2.6 | 18.9 | 11.2 | 83 |
+| Admission | Waiting for the window | 0 | 0 | 9.5 | **2,142** |
+| *To the leader* | Sending | 1.7 | 3.8 | 5.1 | 25 |
+| Into an entry | Waiting for its pace | 1.0 | 1.0 | 1.0 | 1.0 |
+| *To a follower* | Sending | 1.6 | 1.8 | 2.3 | 2.9 |
+| Onto two disks, with the mark | Disk | 1.0 | 1.2 | 1.6 | 1.7 |
+| Until two sequencers know that, and have numbered it | Waiting for the second follower | 1.3 | 1.6 | 2.1 | 2.6 |
+| *To two witnesses' relays* | Sending | 2.3 | 2.4 | 2.9 | 5.3 |
+| Until two have decided | Computing, and waiting for the records before | 2.5 | 7.8 | **165** | **315** |
+| Hashing | Computing | 0.7 | 0.7 | 1.0 | 0.9 |
+| The gateway role | Computing | 1.9 | 2.4 | 4.6 | 4.6 |
+| *To the desk, from two* | Sending | 2.6 | 6.5 | 6.0 | 45 |
+| The desk's writes | Computing | 0.4 | 2.8 | 5.5 | 40 |
+| *To the client* | Sending | 2.1 | 25.8 | 7.6 | 19 |
+| **All** | | **22.6** | **84** | **228** | **2,693** |
+
+With room, a typical order spends 57% of its time being sent, 24% computed, 14% waiting for a pace or a peer, and 4% on disk. The slowest are slow on the clients' links in seven cases of ten, where the bare echo's p99 was 26 ms.
+Without room, three quarters of a typical order's time is the queue before the second fastest witness, and the slowest wait at their desks.
+
+### Why the last were last
+
+| Thread | Running in the fall: mean, most | Waiting for a processor | |
+|---|---|---|---|
+| A witness's deciding thread | 0.87, 0.92 | 0.07 | **The limit.** Reading ahead is 23% of it, new orders 31% and liquidations 13%. In the four seconds with most liquidations the venue sequenced 210,000 to 350,000 records a second |
+| A publisher's | 0.83, 0.90 | 0.12 | **Nobody waits for these,** and they have the same work. One was 2.5 s behind at the end of the fall, and two were 10 s behind. Their front ends then stopped serving until they had caught up |
+| A risk replica's | 0.83, 0.84 | 0.05 | They kept up |
+| A front end's for feeds | 0.59, 0.76 | 0.05 | Next, at about 550,000 |
+| The role market data | 0.50, 0.75 | 0.12 | Likewise. Over half of it copies and compresses the same feed once for each of twelve links |
+| The risk role | 0.45, 0.46 | 0.03 | |
+| The role gateway | 0.41, 0.53 | 0.09 | At about 800,000. Its time is on the order path |
+| A desk | 0.39, 0.47 | 0.24 | Its machine's tunnel takes three times as much |
+| The leader's consensus | 0.36 | 0.15 | |
+
+Most of a replica's lag was its host's: the two publishers and the witness that fell furthest behind were the three from which most was withheld. The longest collection of a replica took 26 ms.
+
+### What went wrong
+
+The first start cost 56 of the sitting's 97 processor-hours, and gave nothing. Machines with 5 processors have just under 20 GB, so five replicas could not start, and our script went on without them. They now get a heap of 18 GB, and the script stops.
