@@ -1070,4 +1070,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [TA5](bugs/TA5-a-roll-changed-a-fix-report.md) A roll changed a FIX report that had been sent
 - [TT2](bugs/TT2-a-refused-order-left-its-stop.md) An order that was not carried out left its stop
 - [TT3](bugs/TT3-three-faults-of-attached-stops.md) Three small faults of attached stops and leverage
+- [TU1](bugs/TU1-a-lost-accounts-id-went-to-a-stranger.md) A lost account's ID went to a stranger
+- [TU2](bugs/TU2-a-held-withdrawal-was-debited-again.md) A held withdrawal was debited again
 - [LK1](bugs/LK1-no-receipt-after-a-missed-repeat.md) No FIX receipt was kept for a minute after a repeat that was missed live

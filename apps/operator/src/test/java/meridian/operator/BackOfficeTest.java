@@ -230,6 +230,23 @@ class BackOfficeTest {
     }
 
     @Test
+    void aWithdrawalIsBookedOnceByWhicheverWayItComes() throws IOException {
+        int account = signUp("hal", "10");
+        first.post("/withdrawals", "hal-1", money(account, "3"));
+        first.post("/withdrawals/hal-1/approve", "x", "");
+
+        assertThat(succeed("reference hal-1")).contains("from account " + account, "has as approved");
+        assertThat(Shell.on(cluster.directory(), "withdraw " + account + " 3 USD --reference hal-1")
+                        .output())
+                .contains("nothing was moved");
+        String rows = "withdrawal,%1$d,3,USD,hal-1\nwithdrawal,%1$d,2,USD,hal-2".formatted(account);
+        assertThat(load("transfers", HEADER + rows).output()).contains("row 2: nothing was moved", "booked: 1.");
+        assertThat(first.post("/withdrawals", "hal-2", money(account, "2")).status())
+                .isEqualTo(409);
+        assertThat(balance(account)).isEqualByComparingTo("5");
+    }
+
+    @Test
     void nothingIsHeldInAnAccountThatCanTrade() {
         int account = signUp("ida", "10");
         Desk misled = new Desk(serve(ExampleVenue.BOB), staff(45, "custody"));

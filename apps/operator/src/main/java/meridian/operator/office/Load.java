@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import meridian.client.OperatorRequests;
 import meridian.client.RejectedException;
 import meridian.client.Response;
+import meridian.client.query.QueryClient;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.venue.Venue;
@@ -47,6 +48,16 @@ public final class Load {
     /** By the row's number. */
     public SortedMap<Long, String> refusals() {
         return refusals;
+    }
+
+    /** Refuses the withdrawals that the back office has made already, and returns the other rows. */
+    public List<Row> withoutHeld(QueryClient client, List<Row> rows) {
+        for (Row row : rows) {
+            if (row.change() instanceof Booking booking) {
+                Withdrawals.objectionTo(client, booking).ifPresent(why -> refusals.put(row.number(), why));
+            }
+        }
+        return rows.stream().filter(row -> !refusals.containsKey(row.number())).toList();
     }
 
     /** If it throws, the counts still hold for the rows that have had an outcome. */

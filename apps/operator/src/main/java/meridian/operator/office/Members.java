@@ -14,6 +14,7 @@ import meridian.client.keys.ApiKey;
 import meridian.client.keys.MasterKey;
 import meridian.client.query.QueryClient;
 import meridian.client.query.SessionTerms;
+import meridian.client.query.VenueState;
 import meridian.protocol.ReferenceText;
 import meridian.protocol.sbe.RejectReason;
 
@@ -116,9 +117,14 @@ public final class Members {
     /** One at a time, since all would choose the same ID. */
     private synchronized int openNextAccount(Clerk clerk, NewAccount account) {
         for (int attempt = 0; attempt < MOST_TRIES; attempt++) {
+            VenueState venue = clerk.query(QueryClient::venue);
+            if (venue.accessUnconfirmed()) {
+                throw Refusal.unavailable(
+                        "the venue has lost records, so the next account's ID may have been given to a"
+                                + " customer already: see 'meridian confirm-access'");
+            }
             // The holding account may be yet to be opened.
-            int highest =
-                    Math.max(holdingAccountId, clerk.query(QueryClient::venue).highestAccountId());
+            int highest = Math.max(holdingAccountId, venue.highestAccountId());
             int accountId = highest < NewAccount.HIGHEST_ID
                     ? highest + 1
                     : ThreadLocalRandom.current().nextInt(1, NewAccount.HIGHEST_ID);

@@ -3,10 +3,12 @@ package meridian.operator.office;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import meridian.client.References;
+import meridian.client.query.QueryClient;
 import meridian.client.query.QueryException;
 import meridian.client.query.ReferenceData.Asset;
 import meridian.client.query.Transfer;
+import meridian.operator.venue.Catalogue;
+import meridian.protocol.ReferenceText;
 import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.TransferKind;
@@ -19,6 +21,7 @@ import meridian.protocol.sbe.TransferKind;
 public record Withdrawals(int holdingAccountId) {
     public static final int LONGEST_REFERENCE = 100;
 
+    private static final String DEBIT = "hold:";
     private static final Pattern OWN_REFERENCE = Pattern.compile("hold:.*|(held|end|void):[0-9]{6}:.*");
 
     public enum State {
@@ -37,7 +40,7 @@ public record Withdrawals(int holdingAccountId) {
 
     public record Withdrawal(String reference, int accountId, Asset asset, long atoms) {
         private Booking debit() {
-            return new Booking(TransferKind.Withdrawal, accountId, asset, atoms, "hold:" + reference);
+            return new Booking(TransferKind.Withdrawal, accountId, asset, atoms, DEBIT + reference);
         }
 
         /** With the account, or two customers' like references would look like one retyped at the holding account. */
@@ -60,12 +63,28 @@ public record Withdrawals(int holdingAccountId) {
             // A refusal would say that the customer still has the money.
             throw Refusal.unavailable("the money has left the account, but the hold is unfinished: " + e.getMessage());
         }
+        requireNotPaid(clerk, withdrawal);
         return isNew;
+    }
+
+    /** Cancels one that has been carried out without a hold. Only a query that follows an outcome is sure to show that. */
+    private void requireNotPaid(Clerk clerk, Withdrawal withdrawal) {
+        if (find(clerk, withdrawal.reference())
+                        .filter(Withdrawals::isWithdrawal)
+                        .isPresent()
+                && clerk.query(client -> stateOf(client, withdrawal)) != State.APPROVED) {
+            cancel(clerk, withdrawal);
+            throw new Refusal(
+                    409,
+                    RejectReason.ReferenceConflict.name(),
+                    "a withdrawal with this reference has been carried out without a hold, so this one is cancelled");
+        }
     }
 
     /** The venue checks its cover and its own freeze again. Returns false if it had been approved before. */
     public boolean approve(Clerk clerk, Withdrawal withdrawal) {
         int holder = park(clerk, withdrawal);
+        requireNotPaid(clerk, withdrawal);
         if (find(clerk, withdrawal.referenceOf("end")).isEmpty()
                 && clerk.query(client -> client.account(withdrawal.accountId())).withdrawalsFrozen()) {
             throw new Refusal(
@@ -144,25 +163,56 @@ public record Withdrawals(int holdingAccountId) {
     }
 
     public static Withdrawal named(Clerk clerk, String reference) {
-        return find(clerk, "hold:" + reference)
-                .filter(debit -> debit.kind() == TransferKind.Withdrawal)
+        return clerk.query(client -> debitOf(client, reference))
                 .map(debit ->
                         new Withdrawal(reference, debit.accountId(), clerk.asset(debit.assetId()), debit.amount()))
                 .orElseThrow(() -> Refusal.notFound("no withdrawal has been held under that reference"));
     }
 
-    public static State stateOf(Clerk clerk, Withdrawal withdrawal) {
-        Optional<Transfer> decision = find(clerk, withdrawal.referenceOf("end"));
+    /** In words, if a withdrawal has been held under the reference. The venue knows it only under those of its steps. */
+    public static Optional<String> describe(QueryClient client, String reference) {
+        return debitOf(client, reference).map(debit -> {
+            Catalogue catalogue = new Catalogue(client.reference());
+            Withdrawal withdrawal = new Withdrawal(
+                    reference, debit.accountId(), catalogue.asset(Integer.toString(debit.assetId())), debit.amount());
+            return Booking.describe(debit, catalogue) + ", which the back office has as "
+                    + stateOf(client, withdrawal).label();
+        });
+    }
+
+    /** Why the venue must not be asked for this transfer, which it would take for a new one. */
+    public static Optional<String> objectionTo(QueryClient client, Booking booking) {
+        return booking.kind() != TransferKind.Withdrawal
+                ? Optional.empty()
+                : describe(client, booking.reference())
+                        .map(held ->
+                                "nothing was moved: the reference '" + booking.reference() + "' belongs to " + held);
+    }
+
+    public static State stateOf(QueryClient client, Withdrawal withdrawal) {
+        Optional<Transfer> decision = find(client, withdrawal.referenceOf("end"));
         if (decision.isEmpty()) {
-            return find(clerk, withdrawal.referenceOf("held")).isPresent() ? State.HELD : State.HOLDING;
+            return find(client, withdrawal.referenceOf("held")).isPresent() ? State.HELD : State.HOLDING;
         }
-        if (decision.get().kind() == TransferKind.Withdrawal) {
+        if (isWithdrawal(decision.get())) {
             return State.APPROVED;
         }
-        return find(clerk, withdrawal.referenceOf("void")).isPresent() ? State.CANCELLED : State.CANCELLING;
+        return find(client, withdrawal.referenceOf("void")).isPresent() ? State.CANCELLED : State.CANCELLING;
+    }
+
+    private static Optional<Transfer> debitOf(QueryClient client, String reference) {
+        return find(client, DEBIT + reference).filter(Withdrawals::isWithdrawal);
+    }
+
+    private static boolean isWithdrawal(Transfer transfer) {
+        return transfer.kind() == TransferKind.Withdrawal;
     }
 
     private static Optional<Transfer> find(Clerk clerk, String reference) {
-        return clerk.query(client -> client.transfer(References.of(reference)));
+        return clerk.query(client -> find(client, reference));
+    }
+
+    private static Optional<Transfer> find(QueryClient client, String reference) {
+        return client.transfer(ReferenceText.number(reference));
     }
 }

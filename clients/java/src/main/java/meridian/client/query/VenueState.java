@@ -21,6 +21,7 @@ public record VenueState(
         int openOrders,
         int capacity,
         boolean withdrawalsFrozen,
+        boolean accessUnconfirmed,
         Map<Integer, Long> fees,
         List<NodeState> nodes,
         List<FeeTier> feeTiers) {
@@ -52,6 +53,7 @@ public record VenueState(
                 venue.openOrders(),
                 venue.capacity(),
                 venue.withdrawalsFrozen() == Flag.Yes,
+                venue.accessUnconfirmed() == Flag.Yes,
                 fees,
                 replies.all(new NodeReportDecoder(), NodeState::of),
                 FeeTier.allOf(replies));

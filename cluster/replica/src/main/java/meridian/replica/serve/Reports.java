@@ -219,7 +219,8 @@ record Reports(Core core, Packets answer) {
                 .highestSessionId(core.highestSessionId())
                 .openOrders(core.openOrders())
                 .capacity(core.capacity())
-                .withdrawalsFrozen(flag(core.withdrawalsFrozen()));
+                .withdrawalsFrozen(flag(core.withdrawalsFrozen()))
+                .accessUnconfirmed(flag(core.accessUnconfirmed()));
         int[] witnesses = core.control().witnesses();
         for (int place = 0; place < witnesses.length; place++) {
             report.witnesses(place, (short) witnesses[place]);

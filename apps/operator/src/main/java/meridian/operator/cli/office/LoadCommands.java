@@ -1,6 +1,7 @@
 package meridian.operator.cli.office;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import meridian.client.OperatorClient;
@@ -49,8 +50,10 @@ public final class LoadCommands {
                 return 0;
             }
             Load load = new Load(venue().sessionId());
+            long now = venue().presentSequence();
+            List<Load.Row> rows = venue().query(client -> load.withoutHeld(client.atLeast(now), contents.rows()));
             try (OperatorClient operator = venue().operator()) {
-                load.send(operator, contents.rows());
+                load.send(operator, rows);
             } catch (SessionException | OperatorException e) {
                 throw new OperatorException(
                         e.getMessage() + ". The load is unfinished, and it is safe to run it again", e);

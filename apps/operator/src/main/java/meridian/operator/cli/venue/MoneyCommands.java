@@ -13,6 +13,7 @@ import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.cli.Table;
 import meridian.operator.office.Booking;
+import meridian.operator.office.Withdrawals;
 import meridian.operator.venue.Catalogue;
 import meridian.operator.venue.Venue;
 import meridian.protocol.ReferenceText;
@@ -45,6 +46,13 @@ public final class MoneyCommands {
         /** Even a true repeat fails, so that a script does not pay out a second time. */
         int book(TransferKind kind, int accountId, Asset asset, String amount) {
             Booking booking = new Booking(kind, accountId, asset, Decimals.parse(amount, asset.decimals()), reference);
+            if (kind == TransferKind.Withdrawal) {
+                long now = venue().presentSequence();
+                venue().query(client -> Withdrawals.objectionTo(client.atLeast(now), booking))
+                        .ifPresent(why -> {
+                            throw new OperatorException(why);
+                        });
+            }
             try {
                 return request(booking.achievement(), booking::send);
             } catch (RejectedException e) {
@@ -121,10 +129,16 @@ public final class MoneyCommands {
             // Unchecked, since older releases carried out transfers under references that are refused now.
             long number = isNumber ? Decimals.parse(text, 0) : ReferenceText.number(text);
             String transfer = find(venue(), number)
+                    .or(() -> isNumber ? Optional.empty() : findHeld())
                     .orElseThrow(() -> new OperatorException("no transfer with the reference '" + text
                             + "' has been carried out, but one may have been under another spelling of it"));
             out().println("'" + text + "' was used for " + transfer + ".");
             return 0;
+        }
+
+        private Optional<String> findHeld() {
+            long now = venue().presentSequence();
+            return venue().query(client -> Withdrawals.describe(client.atLeast(now), text));
         }
     }
 

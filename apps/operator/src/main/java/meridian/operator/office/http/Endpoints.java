@@ -188,7 +188,11 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
 
     private static ObjectNode describe(Call call, Withdrawal withdrawal) {
         return money(withdrawal.reference(), withdrawal.accountId(), withdrawal.asset(), withdrawal.atoms())
-                .put("state", Withdrawals.stateOf(call.clerk(), withdrawal).label());
+                .put(
+                        "state",
+                        call.clerk()
+                                .query(client -> Withdrawals.stateOf(client, withdrawal))
+                                .label());
     }
 
     private static ObjectNode money(String reference, int accountId, Asset asset, long atoms) {

@@ -1,0 +1,26 @@
+# TU2: A held withdrawal was debited again
+
+Status: fixed before any release.
+
+Found by: following the runbook after a restore, with a withdrawal that the back office had approved.
+
+## How it showed
+
+`meridian reference` denied the withdrawal, and `meridian withdraw` took the money a second time.
+
+## Cause
+
+A hold books its steps under references of its own, and leaves the bare one free.
+
+## Fix
+
+The commands and files look for a hold before they withdraw. A hold and its approval look for a plain withdrawal, and cancel the hold if there is one.
+Debiting under the bare reference would let the core decide alone. But a plain withdrawal could then pass for a hold whose server died, and a cancel would refund money that had been paid out.
+
+## Test
+
+`BackOfficeTest.aWithdrawalIsBookedOnceByWhicheverWayItComes`.
+
+## Cost
+
+One query for each withdrawal. A program that sends the protocol's `Withdraw` for a reference that it has also held and approved still withdraws twice, and so can a command in the same milliseconds as an approval.
