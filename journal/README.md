@@ -466,6 +466,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1141](1141-a-back-office-that-stores-nothing.md) A back office that stores nothing
 - [1142](1142-reversals-and-busts.md) Reversing a deposit and busting a trade: a design
 - [1280](1280-where-the-targets-time-goes.md) Where the target's time goes
+- [1340](1340-tests-that-failed-by-chance.md) Tests that failed by chance
 
 ## Bugs
 

@@ -1,0 +1,14 @@
+# 1340: Tests that failed by chance
+
+**Problem.** CI failed at a54928fff in one test of about 5,000, `TwinTest.itTakesNoPartAndSaysWhy`, which had passed in every run of ours. The output named the line, and not what the assertion had found.
+
+A second try for failed tests was ruled out, since it hides real races. Instead, the modules with real clusters ran in a loop beside other work, at load averages of 60 to 215, and each failure was traced.
+
+| Test | How often | Cause | Mend |
+|---|---|---|---|
+| `TwinTest.itTakesNoPartAndSaysWhy` | Once in CI, and never in 250 tries with the gap widened | By reading, the rejoin guard kept its last reason after it was trusted. If that was "it has been replaced", the words came back at the next doubt, just before the event that the test reads. An operator could have been told to stop a sound node | The guard forgets a settled reason. `RejoinGuardTest` has the scene |
+| `ForeignDiskTest.oneThatLedAloneTakesNoInput` | Two runs in three | The tests' spare relay was started for a member that waited for it, and stopped 20 ms later because another member was ready | It runs while any member waits |
+
+My first guess for the second was that the member had rightly declined to stand, and that the test should accept that. The member's flags showed that it was waiting for the relay.
+
+`testing/run` now prints what each failed assertion found.
