@@ -135,15 +135,18 @@ public final class Core extends ExchangeView implements RecordHandler {
         input.begin(transcript, sequence, timeNanos);
         if (sequence == nextToReject) {
             passOver(kind, writerId);
+            trading.isolated().afterRecord();
         } else {
             dispatch(kind, writerId);
             if (state.attached.areAnyUnclaimed() && (kind == RecordKind.REQUEST || kind == RecordKind.LOGIN)) {
                 trading.attachments().afterRecordOf(writerId);
             }
-            trading.followUps().afterRecord();
-            trading.protection().afterRecord();
+            if (state.looseEnds.take()) {
+                trading.followUps().afterRecord();
+                trading.protection().afterRecord();
+                trading.isolated().afterRecord();
+            }
         }
-        trading.isolated().afterRecord();
         if (misplacedSwitch != null) {
             misplacedSwitch.afterRecord();
         }

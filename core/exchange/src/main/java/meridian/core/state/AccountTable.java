@@ -26,6 +26,7 @@ public abstract class AccountTable extends PooledTable {
     private final int kind;
     private final Accounts accounts;
     private final Numbers rows = new Numbers(MAX_ID);
+    private final int[] ids = new int[MAX_ID + 1];
     private final Numbers buckets = new Numbers(GROUP);
     private final long[] blocks = new long[GROUP];
     private int count;
@@ -66,9 +67,14 @@ public abstract class AccountTable extends PooledTable {
     public final Numbers rowsOf(int account) {
         long block = Account.holdingsBlock(accounts, account);
         index.buckets.touchWhole(block);
-        index.buckets.list(block, kind, 1, MAX_ID, rows);
+        index.buckets.list(block, kind, rows, ids);
         touch(rows);
         return rows;
+    }
+
+    /** The ID of each row that {@link #rowsOf(int)} gave last. */
+    final int[] idsOfRows() {
+        return ids;
     }
 
     /** Likewise the rows for one ID, of up to a {@link #GROUP} of accounts. */

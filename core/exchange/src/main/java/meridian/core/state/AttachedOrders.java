@@ -36,6 +36,8 @@ public final class AttachedOrders extends OrderAttribute {
     private static final Column ORDER_ROW = LAYOUT.derived("orderRow", Layout.ROW_BITS);
 
     /** The lists that the next review must go through, in any order and some twice. */
+    private final LooseEnds looseEnds;
+
     private final IntArrayList toReview = new IntArrayList();
 
     private final SortedRows sorted = new SortedRows(this, LIST, EARLIER, LATER);
@@ -45,6 +47,7 @@ public final class AttachedOrders extends OrderAttribute {
 
     AttachedOrders(State state) {
         super(state.store, state.orderAttributes, LAYOUT, ORDER_ROW);
+        looseEnds = state.looseEnds;
         owner = new Account(state.accounts);
     }
 
@@ -84,8 +87,13 @@ public final class AttachedOrders extends OrderAttribute {
             hasChanged |= stage(row) != stage;
         }
         if (hasChanged) {
-            toReview.addInt(AccountTable.key(order.account(), order.instrument()));
+            reviewLater(order);
         }
+    }
+
+    private void reviewLater(Order order) {
+        toReview.addInt(AccountTable.key(order.account(), order.instrument()));
+        looseEnds.note();
     }
 
     public boolean needsReview() {
@@ -168,7 +176,7 @@ public final class AttachedOrders extends OrderAttribute {
         int row = of(order);
         unclaimed -= stage(row) == Stage.UNCLAIMED ? 1 : 0;
         if (stage(row) == Stage.DORMANT && get(row, PARENT) == order.id()) {
-            toReview.addInt(AccountTable.key(order.account(), order.instrument()));
+            reviewLater(order);
         }
         sorted.remove(row);
         detach(order);

@@ -59,6 +59,9 @@ final class HoldingsPrefetch {
             values[place] = Buckets.home(Account.peekHoldingsBlock(accounts, values[place]), keys[place]);
             index.wantWord(values[place]);
         }
+    }
+
+    void findMargins() {
         for (int place = 0; place < owners.size; place++) {
             balances.wantMargin(owners.values[place]);
         }

@@ -8,7 +8,10 @@ import meridian.core.rules.Rules;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.Side;
 
-/** One instrument's market: its status, its prices and the two sides of its book. */
+/**
+ * One instrument's market: its status, its prices and the two sides of its book. With a replica's JVM options it fills four cache lines
+ * exactly, so one more field would cost many orders a cache miss.
+ */
 public final class Instrument extends Terms {
     /**
      * The tick when this copy of the book was made. Levels lie side by side only on that grid. Other prices, which an amendment allows or
@@ -51,8 +54,8 @@ public final class Instrument extends Terms {
     void refresh() {
         long before = sumOfCopies();
         copyRow();
-        bids.followReferencePrice(table.leastBandTicks);
-        asks.followReferencePrice(table.leastBandTicks);
+        bids.followReferencePrice(table().leastBandTicks);
+        asks.followReferencePrice(table().leastBandTicks);
         sumOfCopies += sumOfCopies() - before;
     }
 
@@ -93,7 +96,12 @@ public final class Instrument extends Terms {
 
     /** Starts bringing what an order needs into the cache, by a field from each of its lines, and returns nothing of use. */
     long touchWhole() {
-        return id() + tickSize() + referencePrice + liveUntilNanos;
+        return id() + touchForValuing() + liveUntilNanos;
+    }
+
+    /** Likewise what the value and the margin of a position need. */
+    long touchForValuing() {
+        return tierQuantity() + referencePrice;
     }
 
     public void setLimits(long maxPrice, long maxQuantity, long maxOpenInterest) {
@@ -139,7 +147,7 @@ public final class Instrument extends Terms {
         set(STATUS, status.value());
         set(Instruments.AWAITS_CLOCKS, false);
         refresh();
-        table.onNewStatus(this);
+        table().onNewStatus(this);
     }
 
     /** Whether it is to open by itself when the clocks agree. Any new status ends that. */

@@ -162,6 +162,16 @@ public final class Instruments extends DenseTable {
         touched = sum;
     }
 
+    /** Likewise, only what it takes to value a position on each of the first so many. */
+    void touchForValuing(int[] ids, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            Instrument book = byId[ids[index] & MAX_ID];
+            sum += book == null ? 0 : book.touchForValuing();
+        }
+        touched = sum;
+    }
+
     /** The rules' {@code m} is the multiplier over the divisor, one of which is 1. */
     public Instrument list(ListInstrumentDecoder listing, long multiplier, long divisor, long baseAtoms, Venue venue) {
         int id = insert(listing.instrumentId());

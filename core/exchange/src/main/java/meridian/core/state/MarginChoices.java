@@ -47,13 +47,14 @@ public final class MarginChoices extends KeyedTable {
 
     private static final Column ALL_MARGINS = LAYOUT.derived("allMargins", Long.SIZE);
 
-    public final StirredPools stirred = new StirredPools(this);
+    public final StirredPools stirred;
 
     private final State state;
     private final Account owner;
 
     MarginChoices(Store store, State state) {
         super(store, LAYOUT);
+        stirred = new StirredPools(this, state.looseEnds);
         this.state = state;
         this.owner = new Account(state.accounts);
         allocate(NONE);

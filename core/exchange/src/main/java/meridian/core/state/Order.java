@@ -254,19 +254,15 @@ public final class Order extends Cursor {
                 | orderRef >>> COUNT_BITS
                 | joined >>> FEED_NUMBER_BITS;
         invariant(excess == 0, "a value fits its column");
-        setWord(ORDER_REF.word(), ORDER_REF.place(orderRef) | INSTRUMENT.place(instrument));
-        setWord(
-                PRICE.word(),
-                PRICE.place(price) | SESSION.place(session) | SELLS.place(sells) | TIME_IN_FORCE.place(timeInForce));
-        setWord(
-                OPEN.word(),
+        setWords(
+                ORDER_REF.word(),
+                ORDER_REF.place(orderRef) | INSTRUMENT.place(instrument),
+                PRICE.place(price) | SESSION.place(session) | SELLS.place(sells) | TIME_IN_FORCE.place(timeInForce),
                 OPEN.place(open)
                         | ACCOUNT.place(account)
                         | REDUCE_ONLY.place(reduceOnly)
-                        | SELF_TRADE_RULE.place(selfTradeRule));
-        setWord(RESERVED_MARK.word(), RESERVED_MARK.place(reservedMark) | LOW_LEVEL.place(level & LOW_LEVEL.ones()));
-        setWord(
-                JOINED.word(),
+                        | SELF_TRADE_RULE.place(selfTradeRule),
+                RESERVED_MARK.place(reservedMark) | LOW_LEVEL.place(level & LOW_LEVEL.ones()),
                 JOINED.place(joined)
                         | HIGH_LEVEL.place(level >>> LOW_LEVEL_BITS)
                         | HIGH_HOLDING.place(holding >>> LOW_HOLDING_BITS));

@@ -73,7 +73,7 @@ final class OrderIndex {
     /** Lists the account's orders on one book or {@link #ALL_BOOKS}, in no order that may reach an output. It reads the whole table. */
     void listOrders(Account account, int book, Numbers rows) {
         if (book == ALL_BOOKS) {
-            buckets.list(account.indexBlock(), ORDER, 1, Instruments.MAX_ID, rows);
+            buckets.list(account.indexBlock(), ORDER, rows);
         } else {
             buckets.listWithId(account.indexBlock(), ORDER, book, rows);
         }

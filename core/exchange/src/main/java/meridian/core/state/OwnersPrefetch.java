@@ -1,6 +1,7 @@
 package meridian.core.state;
 
 import meridian.core.store.Buckets;
+import meridian.core.store.Numbers;
 
 /** The part of a {@link Prefetch} that goes from a session and an order's reference to its account and its index entry. */
 final class OwnersPrefetch {
@@ -42,9 +43,19 @@ final class OwnersPrefetch {
 
     void findBuckets() {
         for (int place = 0; place < size; place++) {
-            buckets[place] = Buckets.home(Account.peekIndexBlock(state.accounts, accounts[place]), keys[place]);
-            state.openOrders.index.buckets.wantWord(buckets[place]);
+            findBucket(place);
         }
+    }
+
+    void findBuckets(Numbers places) {
+        for (int index = 0; index < places.size; index++) {
+            findBucket(places.values[index]);
+        }
+    }
+
+    private void findBucket(int place) {
+        buckets[place] = Buckets.home(Account.peekIndexBlock(state.accounts, accounts[place]), keys[place]);
+        state.openOrders.index.buckets.wantWord(buckets[place]);
     }
 
     int size() {

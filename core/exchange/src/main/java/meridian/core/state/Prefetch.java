@@ -12,8 +12,8 @@ import org.agrona.DirectBuffer;
  *
  * <p>A request follows chains of five or so lookups, each waiting for memory before the next can start. Java has no
  * prefetch instruction, but a processor overlaps loads that stand close together and do not depend on each other. So this
- * takes one <i>step</i> along all the chains at a time: it lists the {@link Wanted} lines from what is already cached, and then touches them
- * in tight loops. It trusts nothing that it reads and checks nothing, since a wrong guess costs only time.
+ * takes one <i>step</i> along all the chains at a time: it lists the {@link WantedLines} from what is already cached, and then touches them
+ * in tight loops. The end of a chain is postponed, to fill the many narrow steps that a sweep takes. It trusts nothing that it reads and checks nothing, since a wrong guess costs only time.
  */
 public final class Prefetch {
     /** The most that may be expected at once. */
@@ -57,7 +57,10 @@ public final class Prefetch {
     private final Numbers named = new Numbers(REQUESTS);
     private final Numbers met = new Numbers(MOST_ORDERS);
 
-    private final Numbers picked = new Numbers(REQUESTS + MOST_ORDERS);
+    /** Those of them that use their second line. */
+    private final Numbers wide = new Numbers(REQUESTS + MOST_ORDERS);
+
+    private final Numbers picked = new Numbers(REQUESTS);
     private int mostMet;
 
     Prefetch(State state) {
@@ -122,19 +125,28 @@ public final class Prefetch {
             owners.findAccounts();
             liquidations.findAccounts();
             listPlaced();
-            step();
-            owners.findBuckets();
-            valued.findBuckets();
+            wanted.fetch();
+            owners.findBuckets(placing);
+            holdings.findMargins();
             valued.findSessions();
+            wanted.postpone();
+            owners.findBuckets(changing);
+            holdings.findBuckets();
+            valued.findBuckets();
             listJoinedRings();
             step();
+            holdings.findRows();
+            wanted.postpone();
             listNamed();
             valued.findPositions();
             step();
+            listAroundNamed();
+            wanted.postpone();
             touchBooksOfNamed();
             listReplaced();
             liquidations.findSweeps();
             owners.clear();
+            finishSweeps();
             fetchAroundOrders();
         }
         owners.clear();
@@ -152,6 +164,7 @@ public final class Prefetch {
     public void beforeSweep(BookSide side, long limit, long quantity, int most) {
         mostMet = Math.min(most, MOST_ORDERS);
         sweeps.expect(side, limit, quantity);
+        finishSweeps();
         fetchAroundOrders();
     }
 
@@ -172,7 +185,7 @@ public final class Prefetch {
             holdings.expectMargin(firstAccount + Long.numberOfTrailingZeros(left));
         }
         wanted.fetch();
-        holdings.findBuckets();
+        holdings.findMargins();
         wanted.fetch();
     }
 
@@ -190,22 +203,25 @@ public final class Prefetch {
     }
 
     void beforeCancelling(Numbers rows) {
+        orders.touch(rows);
         for (int index = 0; index < rows.size; index++) {
             named.add(rows.values[index]);
             listOwner(rows.values[index]);
         }
+        listAroundNamed();
         fetchAroundOrders();
     }
 
     /** The chains that need nothing of the others go on beside them. */
     private void step() {
-        wanted.fetch();
         sweeps.step(met, mostMet);
         resting.step();
         moving.step();
+        wanted.fetchUrgent();
     }
 
     private void finishSweeps() {
+        wanted.fetchUrgent();
         while (sweeps.isGoing()) {
             step();
         }
@@ -277,25 +293,29 @@ public final class Prefetch {
         return false;
     }
 
-    private void fetchAroundOrders() {
-        finishSweeps();
-        picked.clear();
+    private void listAroundNamed() {
         for (int index = 0; index < named.size; index++) {
             int order = named.values[index];
             listAround(order);
             levels.wantLevel(Order.peekLevel(orders, order));
             orders.want((int) orders.peek(order, Order.QUEUE.previous()));
         }
+    }
+
+    private void fetchAroundOrders() {
         for (int index = 0; index < met.size; index++) {
             listAround(met.values[index]);
             holdings.expectReceived(listOwner(met.values[index]), sideNumber(met.values[index]));
         }
-        step();
+        resting.step();
+        moving.step();
+        wanted.fetch();
         int joinedRings = rings.size();
         listLeftRings();
         owners.findBuckets();
         rings.findBuckets();
         holdings.findBuckets();
+        holdings.findMargins();
         step();
         for (int place = 0; place < joinedRings; place++) {
             wantWhole(rings.order(place));
@@ -306,6 +326,7 @@ public final class Prefetch {
 
         named.clear();
         met.clear();
+        wide.clear();
         owners.clear();
         rings.clear();
         resting.clear();
@@ -317,7 +338,7 @@ public final class Prefetch {
         orders.want((int) orders.peek(order, Order.QUEUE.next()));
         int usesSecondLine = (int) orders.peek(order, Order.USES_SECOND_LINE);
         orders.wantSecondLineIf(usesSecondLine, order);
-        picked.addIf(usesSecondLine, order);
+        wide.addIf(usesSecondLine, order);
     }
 
     /** Returns the account. */
@@ -333,8 +354,8 @@ public final class Prefetch {
     }
 
     private void listLeftRings() {
-        for (int index = 0; index < picked.size; index++) {
-            int order = picked.values[index];
+        for (int index = 0; index < wide.size; index++) {
+            int order = wide.values[index];
             if (orders.peek(order, Order.OF_SESSION.next()) != NONE) {
                 wantWhole((int) orders.peek(order, Order.OF_SESSION.previous()));
                 wantWhole((int) orders.peek(order, Order.OF_SESSION.next()));

@@ -201,7 +201,7 @@ public final class Session extends Cursor {
     public void charge(int units, long leastNanos, long nowNanos) {
         long costNanos = Math.max(units * intervalNanos(), leastNanos);
         if (costNanos != 0) {
-            set(DUE, Math.max(get(DUE), nowNanos) + costNanos);
+            hashIn(weighedAdd(DUE, Math.max(get(DUE), nowNanos) + costNanos - get(DUE)));
         }
     }
 

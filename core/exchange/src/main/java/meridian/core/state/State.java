@@ -8,6 +8,7 @@ import meridian.protocol.version.KnownVersions;
 public final class State {
     public final Store store = new Store();
     public final PassingState passing = new PassingState();
+    public final LooseEnds looseEnds = new LooseEnds();
     public final Version version;
     public final RejectedRecords rejectedRecords;
     public final Venue venue = new Venue(store);
@@ -42,10 +43,10 @@ public final class State {
     public final TouchedAccounts touched = new TouchedAccounts();
     final HoldingIndex holdings = new HoldingIndex(store, accounts);
     public final Balances balances = store.add(new Balances(store, accounts, holdings, assets, changed, touched));
-    public final Positions positions = store.add(new Positions(store, accounts, holdings, choices));
+    public final Positions positions = store.add(new Positions(store, accounts, holdings, choices, instruments));
     final Levels levels = store.add(new Levels(store));
     final OrderAttributes orderAttributes = new OrderAttributes();
-    public final StopQueues stopQueues = store.add(new StopQueues(store));
+    public final StopQueues stopQueues = store.add(new StopQueues(store, looseEnds));
     // Each OrderAttribute comes here, before the orders.
     public final AttachedOrders attached = store.add(new AttachedOrders(this));
     public final Stops stops = store.add(new Stops(store, orderAttributes, stopQueues, attached));

@@ -7,12 +7,14 @@ import org.agrona.collections.LongArrayList;
 /** The isolated pools that may have money to give back at the end of the present record. */
 public final class StirredPools {
     private final MarginChoices choices;
+    private final LooseEnds looseEnds;
     private final IntArrayList pools = new IntArrayList();
     /** For each of them. It is 0 again if its orders were only set aside for a check. */
     private final LongArrayList changes = new LongArrayList();
 
-    StirredPools(MarginChoices choices) {
+    StirredPools(MarginChoices choices, LooseEnds looseEnds) {
         this.choices = choices;
+        this.looseEnds = looseEnds;
     }
 
     public void add(int pool) {
@@ -23,6 +25,7 @@ public final class StirredPools {
     public void add(int pool, long change) {
         int place = (int) choices.get(pool, MarginChoices.PLACE) - 1;
         if (place < 0) {
+            looseEnds.note();
             pools.addInt(pool);
             changes.addLong(change);
             choices.set(pool, MarginChoices.PLACE, pools.size());

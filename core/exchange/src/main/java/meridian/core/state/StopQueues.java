@@ -29,10 +29,12 @@ public final class StopQueues extends DenseTable {
 
     private final BitSet withWaiting = new BitSet(Instruments.MAX_ID + 1);
     private final BitSet withTriggered = new BitSet(Instruments.MAX_ID + 1);
+    private final LooseEnds looseEnds;
     private int newlyTriggered;
 
-    StopQueues(Store store) {
+    StopQueues(Store store, LooseEnds looseEnds) {
         super(store, LAYOUT);
+        this.looseEnds = looseEnds;
     }
 
     public static int queue(int book, Side side, TriggerKind kind, TriggerSource source) {
@@ -86,7 +88,7 @@ public final class StopQueues extends DenseTable {
         return PER_BOOK * book + place;
     }
 
-    /** The first book since the last call that had no triggered order and then got one, or 0. Every record must end with a call. */
+    /** The first book since the last call that had no triggered order and then got one, or 0. A record that notes {@link LooseEnds} must end with a call. */
     public int takeNewlyTriggered() {
         int book = newlyTriggered;
         newlyTriggered = 0;
@@ -129,6 +131,7 @@ public final class StopQueues extends DenseTable {
             if (!book.isOpen() || reaches(queue, price, extreme != 0 ? extreme : figure(NEAREST, queue))) {
                 if (price != 0 && newlyTriggered == 0 && !withTriggered.get(id)) {
                     newlyTriggered = id;
+                    looseEnds.note();
                 }
                 set(id, EXTREME[queue % PER_BOOK], price);
                 derive(id);

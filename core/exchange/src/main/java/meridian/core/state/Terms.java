@@ -13,8 +13,6 @@ public abstract class Terms extends Cursor {
     /** An atom of notional and an atom of fee, for each of the most executions that one order can have. */
     private static final int FRACTIONAL_SLACK = 3_000;
 
-    final Instruments table;
-
     // Copies of the row's, as the instrument has of its prices.
     /** Is 0 if there is a divisor. */
     private long multiplier;
@@ -43,7 +41,10 @@ public abstract class Terms extends Cursor {
     Terms(Instruments table, int id) {
         super(table, Instruments.WIDTH);
         moveTo(id, Instruments.WIDTH);
-        this.table = table;
+    }
+
+    final Instruments table() {
+        return (Instruments) cursorsTable();
     }
 
     final void copyTerms() {
@@ -248,11 +249,11 @@ public abstract class Terms extends Cursor {
     }
 
     public byte[] symbol() {
-        return table.getBytes(id(), SYMBOL);
+        return table().getBytes(id(), SYMBOL);
     }
 
     public Listing listing(int quoteDecimals) {
-        table.pricing.check(id());
+        table().pricing.check(id());
         return new Listing(
                 id(),
                 InstrumentKind.get((short) get(KIND)),
@@ -276,12 +277,12 @@ public abstract class Terms extends Cursor {
                 initialMarginBps(),
                 maintenanceMarginBps(),
                 liquidationFeeBps(),
-                table.pricing.fundingIntervalSeconds(id()),
+                table().pricing.fundingIntervalSeconds(id()),
                 indexTimeoutMillis(),
-                table.pricing.indexStepBps(id()),
+                table().pricing.indexStepBps(id()),
                 tierQuantity(),
                 maxOpenInterest(),
-                table.pricing.impactNotional(id()),
+                table().pricing.impactNotional(id()),
                 quoteDecimals);
     }
 }

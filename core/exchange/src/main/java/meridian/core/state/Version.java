@@ -31,7 +31,8 @@ public final class Version extends DenseTable {
     private final int[] blockLengths = new int[TEMPLATES];
     private final List<Runnable> followers = new ArrayList<>();
 
-    /** A copy, which a tagged order reads several times. */
+    // Copies, which an order may read several times.
+    private int active;
     private int finalised;
 
     Version(Store store, ClusterVersions known, PassingState passing) {
@@ -47,7 +48,7 @@ public final class Version extends DenseTable {
     }
 
     public int active() {
-        return exists(ROW) ? Math.max(ClusterVersions.FIRST, getInt(ROW, ACTIVE)) : ClusterVersions.FIRST;
+        return active;
     }
 
     /** The venue can never go back to a version before this one, so features that leave lasting state go by it. */
@@ -123,19 +124,21 @@ public final class Version extends DenseTable {
         return exists(ROW) ? get(ROW, LAST_REFUSED) : 0;
     }
 
-    private int storedFinalised() {
-        return exists(ROW) ? Math.max(ClusterVersions.FIRST, getInt(ROW, FINALISED)) : ClusterVersions.FIRST;
+    private int stored(Column version) {
+        return exists(ROW) ? Math.max(ClusterVersions.FIRST, getInt(ROW, version)) : ClusterVersions.FIRST;
     }
 
     @Override
     protected void checkCopies(int from, int to) {
-        invariant(finalised == storedFinalised(), "the copy of the final version matches its row");
+        invariant(
+                active == stored(ACTIVE) && finalised == stored(FINALISED),
+                "the copies of the versions match their row");
     }
 
     @Override
     protected void derive(int row) {
-        finalised = storedFinalised();
-        int active = active();
+        active = stored(ACTIVE);
+        finalised = stored(FINALISED);
         Arrays.setAll(blockLengths, templateId -> known.blockLength(active, templateId));
         followers.forEach(Runnable::run);
     }

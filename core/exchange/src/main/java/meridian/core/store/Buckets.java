@@ -188,10 +188,8 @@ public final class Buckets extends Blocks {
         touched = sum;
     }
 
-    /** Lists the rows of one kind whose IDs lie in a range, in no order that may reach an output. It reads the whole table. */
-    public void list(long block, int kind, int lowestId, int highestId, Numbers rows) {
-        int lowest = (kind << Layout.SHORT_ID_BITS) + lowestId;
-        int highest = (kind << Layout.SHORT_ID_BITS) + highestId;
+    /** Lists the rows of one kind, in no order that may reach an output. It reads the whole table. */
+    public void list(long block, int kind, Numbers rows) {
         int[] values = rows.values;
         int size = 0;
         for (int bucket = start(block); bucket < end(block); bucket += Words.PER_LINE) {
@@ -200,10 +198,35 @@ public final class Buckets extends Blocks {
             for (int word = 1; word <= SLOTS; word++) {
                 long entry = Words.load(slab, offset(bucket), word);
                 values[size] = row(entry);
-                size += ~((kindAndId(entry) - lowest) | (highest - kindAndId(entry))) >>> (Integer.SIZE - 1);
+                size += isOfKind(entry, kind);
             }
         }
         rows.size = size;
+    }
+
+    /** The same, with each row's ID at the same place of an array. */
+    public void list(long block, int kind, Numbers rows, int[] ids) {
+        int[] values = rows.values;
+        int size = 0;
+        for (int bucket = start(block); bucket < end(block); bucket += Words.PER_LINE) {
+            long[] slab = slabOrAbsent(bucket >>> BITS);
+            long start = offset(bucket);
+            long head = Words.load(slab, start, 0);
+            check(slab, start);
+            for (long used = head & IN_USE; used != 0; used &= used - 1) {
+                long entry = Words.load(slab, start, word(used));
+                values[size] = row(entry);
+                ids[size] = kindAndId(entry) & ID_ONES;
+                size += 1 ^ kind ^ kind(entry);
+            }
+        }
+        rows.size = size;
+    }
+
+    /** Is 1 or 0. An empty slot has the ID 0, and no kind. */
+    private static int isOfKind(long entry, int kind) {
+        int id = kindAndId(entry) ^ (kind << Layout.SHORT_ID_BITS);
+        return ~((id - 1) | (ID_ONES - id)) >>> (Integer.SIZE - 1);
     }
 
     /** The same for one ID. Few entries have it, so here a branch is the quicker. */

@@ -25,6 +25,10 @@ public abstract class Cursor {
         this.store = table.store;
     }
 
+    protected final Table cursorsTable() {
+        return table;
+    }
+
     public final int row() {
         return row;
     }

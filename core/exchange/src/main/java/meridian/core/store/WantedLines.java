@@ -8,11 +8,17 @@ public final class WantedLines {
     /** What is wanted beyond so many is forgotten. */
     private static final int CAPACITY = 8_192;
 
+    /** A shorter burst takes no less time, since it waits as long for its first line. */
+    private static final int LEAST_BURST = 32;
+
     private static final long FIRST = UnsafeApi.arrayBaseOffset(long[].class);
 
     private final long[][] slabs = new long[Slabs.FLAT ? 0 : CAPACITY][];
     private final long[] offsets = new long[CAPACITY];
     private long size;
+
+    /** So many at the start of the list are in no hurry. */
+    private int postponed;
 
     /** Keeps the compiler from dropping the loads. */
     long touched;
@@ -26,15 +32,29 @@ public final class WantedLines {
         size = place + wanted;
     }
 
+    /** Those that are wanted so far need come only with the next {@link #fetch}. */
+    public void postpone() {
+        postponed = (int) size;
+    }
+
     /** Starts bringing them all into the cache, and forgets them. */
     public void fetch() {
+        fetchFrom(0);
+    }
+
+    /** The same for those that are not postponed, and for as many of the others as cost nothing more. */
+    public void fetchUrgent() {
+        fetchFrom(Math.max(0, Math.min(postponed, (int) size - LEAST_BURST)));
+    }
+
+    private void fetchFrom(int first) {
         // The shorter this loop, the more of its loads the processor has under way at once.
         int count = (int) size;
         long sum = 0;
-        for (int place = 0; place < count; place++) {
+        for (int place = first; place < count; place++) {
             sum += Words.load(Slabs.FLAT ? null : Objects.requireNonNull(slabs[place]), offsets[place], 0);
         }
         touched = sum;
-        size = 0;
+        size = postponed = first;
     }
 }

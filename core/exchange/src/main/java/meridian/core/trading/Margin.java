@@ -57,7 +57,7 @@ public final class Margin {
 
     /** Valid until the next call to this class. */
     public Totals exact(int account) {
-        Numbers rows = positions.rowsOf(account);
+        Numbers rows = positions.rowsToValue(account);
         state.visits += rows.size;
         totals.clear();
         totals.setCash(cash(account));
@@ -83,7 +83,7 @@ public final class Margin {
             return isolated.ofPositionAlone(pool);
         }
         int account = owner.id();
-        Numbers rows = positions.rowsOf(account);
+        Numbers rows = positions.rowsToValue(account);
         state.visits += rows.size;
         totals.clear();
         totals.setCash(cash(account));

@@ -78,6 +78,7 @@ public final class QuoteProtection {
             protections.trip(account);
             responses.protectionTripped(session, protections.fills(account), protections.notional(account));
             trippedInRecord = true;
+            state.looseEnds.note();
         }
     }
 
