@@ -22,7 +22,7 @@ It ran on full processors, so it says nothing about the two seconds. It did not 
 
 - A take-profit and a stop-loss that each close a part of a position are not a pair, so both can fire.
 - `MarginReader.depth` ignores that a liquidation of version 6 can reach bids within 1%.
-- A damaged old entry that is read for a lagging follower seems to stop the leader.
+- A damaged old entry that is read for a lagging follower stopped the leader. That was a bug, [DE1](bugs/DE1-a-damaged-old-entry-halted-the-leader.md).
 - A FIX order that gets a session-level Reject leaves its attached stops until the next request.
 - `Outlet.answer` does not ask `mayHearAll`. A second reading found that sound: a question is handled only once it holds, and a role stops running ahead while a front end that does not compare is linked.
 

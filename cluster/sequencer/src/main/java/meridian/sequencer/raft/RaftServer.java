@@ -18,6 +18,7 @@ import meridian.sequencer.peer.Peers;
 import meridian.sequencer.raft.engine.Append;
 import meridian.sequencer.raft.engine.Appended;
 import meridian.sequencer.raft.engine.Guard;
+import meridian.sequencer.raft.engine.LogStore;
 import meridian.sequencer.raft.engine.Raft;
 import meridian.sequencer.raft.engine.VoteWanted;
 import meridian.sequencer.rejoin.Membership;
@@ -45,6 +46,7 @@ public final class RaftServer {
     private final Runnable onCommit;
     private final List<Order> orders = new ArrayList<>();
     private long loggedTerm;
+    private long reportedDamage = LogStore.NO_INDEX;
     private boolean retired;
 
     private volatile Standing standing;
@@ -93,6 +95,15 @@ public final class RaftServer {
         links.flush();
         if (!orders.isEmpty()) {
             reviewOrders();
+        }
+        if (reportedDamage < log.damagedIndex()) {
+            reportedDamage = log.damagedIndex();
+            node.admin()
+                    .event(
+                            "damage",
+                            0,
+                            "the Raft log cannot be read at entry " + reportedDamage
+                                    + ", so followers that lack it take a checkpoint");
         }
         if (loggedTerm != standing.term() && standing.leaderId() != Raft.NOBODY && !standing.leads()) {
             loggedTerm = standing.term();

@@ -17,6 +17,9 @@ final class Disk {
     long seal;
     boolean markedLost;
 
+    /** A committed entry that has gone bad since the log was opened. */
+    long damagedIndex = LogStore.NO_INDEX;
+
     /** Only the checks know this. */
     boolean isOfAnotherVenue;
 

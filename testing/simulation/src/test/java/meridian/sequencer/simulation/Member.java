@@ -140,7 +140,7 @@ final class Member implements Duty, RaftMember.Base {
 
     /** Null unless the open log holds it. */
     Logged entry(long index) {
-        return index <= disk.checkpointIndex
+        return index <= disk.checkpointIndex || index == disk.damagedIndex
                 ? group.safety.committed(index)
                 : Logged.of(raft.server().asIfCommitted(index));
     }

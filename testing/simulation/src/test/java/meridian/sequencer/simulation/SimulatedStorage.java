@@ -164,6 +164,9 @@ final class SimulatedStorage implements RaftStorage {
             if (closed || index < disk.firstIndex || index >= disk.entries.size()) {
                 throw new IOException("no segment holds entry " + index);
             }
+            if (index == disk.damagedIndex) {
+                throw new IOException("entry " + index + " fails its checksum");
+            }
             return disk.entries.get((int) index).bytesAt(index);
         }
 

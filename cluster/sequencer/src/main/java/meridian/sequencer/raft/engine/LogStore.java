@@ -30,6 +30,11 @@ public interface LogStore {
     /** The oldest entry that is held. In an empty log it is the one that comes next. */
     long firstIndex();
 
+    /** The newest entry that a read has found damaged, or {@link #NO_INDEX}. Reads stop short of it, and no stamp is read from it. */
+    default long damagedIndex() {
+        return NO_INDEX;
+    }
+
     /** In an empty log it is that of the checkpoint. */
     long lastIndex();
 

@@ -69,7 +69,16 @@ final class Replicator {
     /** Returns how many appends it has sent. */
     int send(long oneShortIndex, long lastToSend) {
         if (nextIndex < log.firstIndex() || (nextIndex > 0 && log.termAt(nextIndex - 1) == NO_TERM)) {
-            sayBehind();
+            sayBehind(Math.min(log.firstIndex(), log.checkpointIndex()));
+            return 0;
+        }
+        long damagedIndex = log.damagedIndex();
+        if (damagedIndex != NO_INDEX && nextIndex - 1 <= damagedIndex) {
+            if (damagedIndex >= state.committedIndex()) {
+                throw new IllegalStateException(
+                        "entry " + damagedIndex + " of the Raft log cannot be read, and no checkpoint can pass it");
+            }
+            sayBehind(damagedIndex + 1);
             return 0;
         }
         int sent = sendHeartbeat();
@@ -80,9 +89,9 @@ final class Replicator {
         return sent;
     }
 
-    /** Names the oldest checkpoint from which this log can carry on. The follower fetches one by itself. */
-    private void sayBehind() {
-        state.outbox.behind(follower, Math.min(log.firstIndex(), log.checkpointIndex()));
+    /** Names the oldest checkpoint from which this log can carry on. The follower fetches one, which a peer makes if it must. */
+    private void sayBehind(long checkpointIndex) {
+        state.outbox.behind(follower, checkpointIndex);
         probeFrom(log.lastIndex() + 1, state.nowNanos() + state.timing.heartbeatNanos());
     }
 
