@@ -17,6 +17,10 @@ import org.agrona.DirectBuffer;
 /** One client of a {@link FrontEnd}. It is never waited for: if it reads slowly it falls behind, and then is dropped. */
 public abstract class ClientConnection {
     private static final long MAX_QUEUED_BYTES = Miniature.size(128 << 10, 2 << 10);
+
+    /** So that a client can be sent twice what a cycle takes in. */
+    private static final int LEAST_FLUSHES = 8;
+
     private static final long MAX_BACKED_UP_NANOS = SECONDS.toNanos(5);
     private static final long LOGIN_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
@@ -315,7 +319,7 @@ public abstract class ClientConnection {
             if (!login.holds()) {
                 awaitVerdict(nowNanos);
             } else if (!retired) {
-                flushesLeft = frontEnd.turns();
+                flushesLeft = Math.max(LEAST_FLUSHES, frontEnd.turns());
                 work = serve(nowNanos);
             }
         }

@@ -3,6 +3,7 @@ package meridian.frontend.common;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.delivery.DeliveryStatus;
 import meridian.delivery.Guesses;
@@ -24,6 +25,8 @@ public final class ClientPort {
     final HomeAddresses homes = new HomeAddresses();
     final Guesses guesses = new Guesses(homes);
 
+    final AtomicLong replayed = new AtomicLong();
+
     private final int maxClients;
     private final int maxPerAccount;
     private final Int2IntCounterMap placesByOwner = new Int2IntCounterMap(0);
@@ -41,6 +44,13 @@ public final class ClientPort {
         Admin admin = node.admin();
         admin.gauge(role.label() + "_clients", "Clients that are logged in", clients::get);
         admin.counter(role.label() + "_slow_clients_dropped", "Clients dropped for not reading", slowClients::get);
+        admin.gauge(
+                role.label() + "_lag_ms",
+                "At most how far its slowest thread is behind the venue",
+                () -> TimeUnit.NANOSECONDS.toMillis(
+                        threads.stream().mapToLong(FrontEnd::lagNanos).max().orElse(0)));
+        admin.counter(
+                role.label() + "_messages_replayed", "Messages that it has asked replicas for again", replayed::get);
         admin.readiness(role.label(), this::whyNotReady);
     }
 

@@ -64,7 +64,7 @@ public final class Cursor {
     }
 
     /**
-     * The venue time of the next message.
+     * The venue time of the next message. A client that is behind asks this often, which also keeps the stream from dropping it.
      *
      * @param prefixBytes what the stream's encoding puts before each message
      */
@@ -72,6 +72,7 @@ public final class Cursor {
         if (!isBehind()) {
             return NOTHING_UNSENT;
         }
+        stream.want(next);
         Replaying first = replays.peekFirst();
         MessageRun run = first != null && first.holds(next) ? first.run : stream.runWith(next);
         return run == null ? UNKNOWN_AGE : run.timeNanos(next, prefixBytes);

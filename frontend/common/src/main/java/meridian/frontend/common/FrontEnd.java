@@ -34,12 +34,6 @@ public abstract class FrontEnd implements Duty {
     /** With no client, only the links to the replicas have timers. */
     private static final long UNUSED_WAIT_NANOS = MILLISECONDS.toNanos(25);
 
-    /** A turn is sized for a cycle this long. */
-    private static final long TURN_NANOS = MILLISECONDS.toNanos(1);
-
-    /** So that a cycle ends however much there is to do. */
-    private static final int MOST_TURNS_PER_CYCLE = 32;
-
     final ClientPort port;
     final Connections connections;
     final Logins logins;
@@ -52,19 +46,19 @@ public abstract class FrontEnd implements Duty {
 
     private final ReplicaPair replicas;
     private final SupplyWatch watch;
+    private final CyclePace pace;
     private final OtherFrontEnds others;
     private final AutoCloseable listener;
     private final AccessChangingDecoder accessChanging = new AccessChangingDecoder();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private volatile boolean serving;
+    private volatile long lagNanos;
 
     /** Null until it has first been prompt. */
     private Supply supply;
 
     private boolean anotherMayBeBetter;
     private boolean inDoubt;
-    private long cycleNanos;
-    private int turns = 1;
 
     /**
      * No callback comes before the network is first polled.
@@ -80,9 +74,9 @@ public abstract class FrontEnd implements Duty {
         watch = new SupplyWatch(
                 replicas, port.node.site().nodes(port.role.behind()).size(), nowNanos);
         others = new OtherFrontEnds(port, network, heartbeat);
-        cycleNanos = nowNanos;
+        pace = new CyclePace(nowNanos);
         logins = new Logins(nowNanos);
-        replays = new Replays(replicas, nowNanos);
+        replays = new Replays(replicas, port.replayed, nowNanos);
         listener = network.listenWithOthers(port.node.config().serviceAddress(port.role), port.wire, new Sockets());
     }
 
@@ -117,12 +111,9 @@ public abstract class FrontEnd implements Duty {
         return false;
     }
 
-    /**
-     * How many turns each kind of bounded work has in this cycle. A thread that makes few cycles has more in each, or a crowd would wait
-     * for longer the busier the machine is, without limit.
-     */
+    /** How many turns each kind of bounded work has in this cycle. */
     protected final int turns() {
-        return turns;
+        return pace.turns();
     }
 
     public final ReplicaPair replicas() {
@@ -135,15 +126,15 @@ public abstract class FrontEnd implements Duty {
 
     @Override
     public final int doWork(long nowNanos) {
-        int mostTurns = Math.min(2 * turns, MOST_TURNS_PER_CYCLE); // One stall does not make a busy thread.
-        turns = (int) Math.max(1, Math.min((nowNanos - cycleNanos) / TURN_NANOS, mostTurns));
-        cycleNanos = nowNanos;
+        pace.beginCycle(nowNanos);
+        int turns = pace.turns();
         // A front end that is cut off would go on sending heartbeats, and its clients would take it for a quiet market.
         Supply found = watch.judge(nowNanos, !earlyLogins.isEmpty());
         if (supply != null || found == Supply.PROMPT) {
             inDoubt = found.mayBeOwn || watch.hasDoubts(nowNanos);
             others.poll(nowNanos, inDoubt);
             boolean isLeftBehind = found != Supply.PROMPT && port.node.isSiteStranded();
+            lagNanos = nowNanos - watch.asOfNanos(Cursor.NOTHING_UNSENT);
             onSupply(found, isLeftBehind || (found.mayBeOwn && others.oneMayBeBetter()));
         }
         while (!earlyLogins.isEmpty() && !earlyLogins.element().awaitsOutput()) {
@@ -178,6 +169,11 @@ public abstract class FrontEnd implements Duty {
     /** For any thread. */
     final boolean isServing() {
         return serving;
+    }
+
+    /** For any thread. It errs on the long side. */
+    final long lagNanos() {
+        return lagNanos;
     }
 
     /** Whether the output has come of all that was sequenced by that moment. It knows that a fifth of a second later. */
@@ -251,6 +247,7 @@ public abstract class FrontEnd implements Duty {
 
         @Override
         public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
+            pace.onIntake(length);
             if (key != Channel.ACCESS_KEY) {
                 onOutput(key, number, message, offset, length);
             } else if (Envelope.templateId(message, offset) == TimelineEndedDecoder.TEMPLATE_ID) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import meridian.delivery.Replay;
 import meridian.delivery.ReplicaPair;
 import meridian.platform.Allowance;
@@ -44,6 +45,7 @@ final class Replays {
     private record Waiting(Replay wanted, Replay.Reader reader) {}
 
     private final ReplicaPair replicas;
+    private final AtomicLong replayed;
     private final Allowance allowance;
     /** Connections that have replays waiting. Each goes to the back when one of them has been asked for. */
     private final Queue<Turns> line = new ArrayDeque<>();
@@ -107,7 +109,8 @@ final class Replays {
         }
     }
 
-    Replays(ReplicaPair replicas, long nowNanos) {
+    Replays(ReplicaPair replicas, AtomicLong replayed, long nowNanos) {
+        this.replayed = replayed;
         this.replicas = replicas;
         allowance = new Allowance(BURST_NANOS, nowNanos);
     }
@@ -124,6 +127,7 @@ final class Replays {
                     break;
                 }
                 messagesAsked += messages;
+                replayed.addAndGet(messages);
                 allowance.spend(Math.max(LEAST_MESSAGES, messages) * MESSAGE_COST_NANOS, nowNanos);
                 replicas.replay(next.wanted(), new Counted(next.reader(), messages));
                 asked++;

@@ -2,6 +2,8 @@ package meridian.frontend.common;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import meridian.platform.Miniature;
 import meridian.protocol.Envelope;
 import org.agrona.DirectBuffer;
@@ -10,14 +12,40 @@ import org.agrona.DirectBuffer;
  * The newest messages of one stream, encoded once for all of a thread's clients that follow it. It holds enough for a client that
  * has waited out a silent front end before coming here. It is also what lets a replay join up with live output, which is always
  * ahead of it.
+ *
+ * <p>It always has two runs. As far as its {@link Reserve} allows, it also keeps earlier ones that are young, or that a client has yet to
+ * be sent. Clients that have fallen behind on a busy stream would otherwise each need replays faster than a thread makes them (journal/1202).
  */
 public final class SharedStream {
     private static final long RUN_NANOS = MILLISECONDS.toNanos(1500);
     private static final int MAX_RUN_BYTES = Miniature.size(8 << 20, 1 << 10);
     private static final long UNKNOWN = -1;
 
+    /** A client that is further behind does not hold on to the reserve. */
+    private static final long LONGEST_WAIT_NANOS = MILLISECONDS.toNanos(10_000);
+
+    /** The memory that a thread's streams share for their earlier runs. */
+    public static final class Reserve {
+        private long bytesLeft;
+
+        public Reserve(long bytes) {
+            bytesLeft = bytes;
+        }
+    }
+
+    /** @param bytes what it has taken from the reserve. A run that turns out to be damaged is emptied */
+    private record Earlier(MessageRun run, int bytes, long endedVenueNanos) {}
+
     final int key;
     final MessageRun.Encoding encoding;
+
+    private final Reserve reserve;
+    /** Oldest first. */
+    private final Deque<Earlier> earlier = new ArrayDeque<>(0);
+
+    // The lowest numbers that clients have waited for since the last review, and in the period before.
+    private long lowestWanted = Long.MAX_VALUE;
+    private long lowestWantedBefore = Long.MAX_VALUE;
 
     private MessageRun older = new MessageRun();
     private MessageRun newer = new MessageRun();
@@ -25,6 +53,11 @@ public final class SharedStream {
     private long lastNumber = UNKNOWN;
 
     public SharedStream(int key, MessageRun.Encoding encoding) {
+        this(key, encoding, new Reserve(0));
+    }
+
+    public SharedStream(int key, MessageRun.Encoding encoding, Reserve reserve) {
+        this.reserve = reserve;
         this.key = key;
         this.encoding = encoding;
     }
@@ -35,7 +68,7 @@ public final class SharedStream {
      * @param prefixBytes what this stream's own encoding puts before each message, which it otherwise leaves as it is
      */
     public SharedStream in(MessageRun.Encoding other, int prefixBytes) {
-        SharedStream copy = new SharedStream(key, other);
+        SharedStream copy = new SharedStream(key, other, reserve);
         copy.older = older.in(other, prefixBytes);
         copy.newer = newer.in(other, prefixBytes);
         copy.newerSinceVenueNanos = newerSinceVenueNanos;
@@ -51,14 +84,16 @@ public final class SharedStream {
     /** For a stream that can have holes. What lies before one is let go, and can be had from a replica. */
     public void skipThrough(long number) {
         if (number > lastNumber) {
-            older = older.recycle();
-            newer = newer.recycle();
+            forget();
             lastNumber = number;
         }
     }
 
     /** Messages may have been missed, and nobody knows how many. */
     public void forget() {
+        while (!earlier.isEmpty()) {
+            dropOldest();
+        }
         older = older.recycle();
         newer = newer.recycle();
         lastNumber = UNKNOWN;
@@ -84,9 +119,11 @@ public final class SharedStream {
     public void append(long number, DirectBuffer message, int offset, int length) {
         long venueNanos = Envelope.timeNanos(message, offset);
         if (venueNanos - newerSinceVenueNanos >= RUN_NANOS || newer.length() >= MAX_RUN_BYTES) {
-            MessageRun emptied = older.recycle();
+            earlier.add(new Earlier(older, older.length(), newerSinceVenueNanos));
+            reserve.bytesLeft -= older.length();
+            MessageRun emptied = trim(venueNanos);
             older = newer;
-            newer = emptied;
+            newer = emptied == null ? new MessageRun() : emptied.recycle();
             newerSinceVenueNanos = venueNanos;
         }
         newer.append(number, message, offset, length, encoding);
@@ -100,6 +137,45 @@ public final class SharedStream {
 
     /** Null if it is not here. */
     MessageRun runWith(long number) {
-        return newer.holds(number) ? newer : older.holds(number) ? older : null;
+        MessageRun found = newer.holds(number) ? newer : older.holds(number) ? older : null;
+        if (found == null && !earlier.isEmpty()) {
+            for (Earlier each : earlier) {
+                found = each.run.holds(number) ? each.run : found;
+            }
+        }
+        return found;
+    }
+
+    /** A client that is behind says so at least once between two reviews. */
+    void want(long number) {
+        lowestWanted = Math.min(lowestWanted, number);
+    }
+
+    /** For a stream with a reserve, a few times a second. */
+    public void review(long venueNanos) {
+        trim(venueNanos);
+        lowestWantedBefore = lowestWanted;
+        lowestWanted = Long.MAX_VALUE;
+    }
+
+    /** Returns the last run that it has dropped, or null. */
+    private MessageRun trim(long venueNanos) {
+        MessageRun dropped = null;
+        while (!earlier.isEmpty() && (reserve.bytesLeft < 0 || !isWorthKeeping(earlier.element(), venueNanos))) {
+            dropped = dropOldest();
+        }
+        return dropped;
+    }
+
+    private boolean isWorthKeeping(Earlier oldest, long venueNanos) {
+        boolean isWanted = oldest.run.end() > Math.min(lowestWanted, lowestWantedBefore);
+        return oldest.run.length() > 0
+                && venueNanos - oldest.endedVenueNanos < (isWanted ? LONGEST_WAIT_NANOS : RUN_NANOS);
+    }
+
+    private MessageRun dropOldest() {
+        Earlier oldest = earlier.remove();
+        reserve.bytesLeft += oldest.bytes;
+        return oldest.run;
     }
 }

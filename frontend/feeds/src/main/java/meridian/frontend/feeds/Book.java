@@ -24,8 +24,8 @@ final class Book {
     private boolean askedForHistory;
     private StreamHistory history;
 
-    Book(int instrumentId) {
-        orders = new SharedStream(instrumentId, Packets::write);
+    Book(int instrumentId, SharedStream.Reserve reserve) {
+        orders = new SharedStream(instrumentId, Packets::write, reserve);
     }
 
     boolean isKnownToBeListed() {
@@ -58,6 +58,13 @@ final class Book {
         publish(toLevels);
     }
 
+    void review(long venueNanos) {
+        orders.review(venueNanos);
+        if (levels != null) {
+            levels.review(venueNanos);
+        }
+    }
+
     void hasReached(long number) {
         orders.hasReached(number);
         if (levels != null) {
@@ -70,7 +77,8 @@ final class Book {
         orders.append(number, message, offset, length);
         if (!toLevels.isEmpty()) {
             levelsFollowedAt = number;
-        } else if (!orders.holds(levelsFollowedAt + 1)) {
+        } else if (levels != null && !orders.holds(levelsFollowedAt + 1)) {
+            levels.forget();
             levels = null; // No sooner, or coming and going would have the same messages encoded over and over.
         }
         if (levels != null) {

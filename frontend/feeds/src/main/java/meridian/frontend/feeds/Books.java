@@ -2,8 +2,10 @@ package meridian.frontend.feeds;
 
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import meridian.delivery.ReplicaPair;
 import meridian.delivery.topics.FeedNumbers;
+import meridian.frontend.common.SharedStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -13,19 +15,34 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class Books {
     private static final DirectBuffer NO_BODY = new UnsafeBuffer(new byte[0]);
+    private static final long REVIEW_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    private final SharedStream.Reserve reserve;
     private final Book[] books = new Book[Feeds.MAX_INSTRUMENT_ID + 1];
     private boolean asked;
     private int gaps;
+    private long reviewedVenueNanos;
+
+    Books(long reserveBytes) {
+        reserve = new SharedStream.Reserve(reserveBytes);
+    }
 
     Book get(int instrumentId) {
         if (books[instrumentId] == null) {
-            books[instrumentId] = new Book(instrumentId);
+            books[instrumentId] = new Book(instrumentId, reserve);
         }
         return books[instrumentId];
     }
 
     void poll(ReplicaPair replicas) {
+        if (replicas.venueNanos() - reviewedVenueNanos >= REVIEW_INTERVAL_NANOS) {
+            reviewedVenueNanos = replicas.venueNanos();
+            for (Book book : books) {
+                if (book != null) {
+                    book.review(reviewedVenueNanos);
+                }
+            }
+        }
         if (!asked && replicas.hasStarted()) {
             asked = true;
             int gapsBefore = gaps;

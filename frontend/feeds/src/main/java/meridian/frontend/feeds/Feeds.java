@@ -29,6 +29,12 @@ public final class Feeds extends FrontEnd {
     /** In a crash, one thread is nearly full with 1,700 subscribers (journal/521). */
     private static final int PROCESSORS_FOR_TWO_THREADS = 4;
 
+    /** A conflated subscriber costs ten writes a second, so these take about half of a thread. */
+    private static final int CONNECTIONS_PER_THREAD = 5_000;
+
+    /** For snapshots that slow readers hold, and as much again for the feeds of readers that are behind. */
+    private static final long THREADS_SHARE_BYTES = Runtime.getRuntime().maxMemory() / (4 * MOST_THREADS_BY_DEFAULT);
+
     /**
      * A write to a socket costs about 8 µs however little it carries. So the more subscribers had news, the longer the next is
      * gathered, and writes take about a fifth of the thread.
@@ -41,11 +47,11 @@ public final class Feeds extends FrontEnd {
     private final BookCopies copies;
     private final Snapshots snapshots;
     private final Conflation conflation;
-    private Books books = new Books();
+    private Books books = new Books(THREADS_SHARE_BYTES);
     private long publishAtNanos;
 
     public Feeds(ClientPort port, Network network) {
-        this(port, network, Runtime.getRuntime().maxMemory() / (4 * MOST_THREADS_BY_DEFAULT));
+        this(port, network, THREADS_SHARE_BYTES);
     }
 
     /** @param snapshotBudgetBytes how much slow readers may hold of snapshots that are no longer the newest */
@@ -64,7 +70,12 @@ public final class Feeds extends FrontEnd {
         if (threads == 0) {
             int processors = Runtime.getRuntime().availableProcessors();
             int least = processors >= PROCESSORS_FOR_TWO_THREADS && hasItsOwnMachine(node) ? 2 : 1;
-            threads = Math.max(least, Math.min(processors / PROCESSORS_PER_THREAD, MOST_THREADS_BY_DEFAULT));
+            long connections = node.cluster().get(Setting.FEEDS_CONNECTIONS);
+            long forCrowd = connections > Setting.FEEDS_CONNECTIONS.defaultValue()
+                    ? Math.min((connections - 1) / CONNECTIONS_PER_THREAD + 1, processors / 2)
+                    : 0;
+            long wanted = Math.max(processors / PROCESSORS_PER_THREAD, forCrowd);
+            threads = Math.max(least, Math.min(wanted, MOST_THREADS_BY_DEFAULT));
         }
         for (int thread = 1; thread <= threads; thread++) {
             Network network = node.newNetwork();
@@ -109,7 +120,7 @@ public final class Feeds extends FrontEnd {
 
     @Override
     protected void onGap() {
-        books = new Books();
+        books = new Books(THREADS_SHARE_BYTES);
         copies.clear();
         snapshots.clear();
         conflation.clear();

@@ -34,6 +34,9 @@ record Sizing(Workload workload, int cores, boolean tls) {
     private static final int RATE_PER_FEEDS_SHARE = 500_000;
     private static final int LEVEL_FEEDS_PER_SHARE = 1_250;
     private static final int LEVEL_FEEDS_PER_ORDER_FEED = 25;
+    /** The busiest book's orders cost their reader more the higher the rate is: at a million a second, a thread follows five (journal/1202). */
+    private static final double RATE_PER_LEVEL_FEED = 4_000;
+
     private static final int CORES_PER_AUDIENCE_SHARE = 4;
     private static final int SPARE_CONNECTIONS = 64;
     private static final int WITNESSES = 3;
@@ -102,8 +105,10 @@ record Sizing(Workload workload, int cores, boolean tls) {
     }
 
     int audienceShares() {
+        double levelFeedsPerOrderFeed =
+                Math.max(LEVEL_FEEDS_PER_ORDER_FEED, workload.highestRate() / RATE_PER_LEVEL_FEED);
         int wanted = ceilDiv(
-                workload.levelSubscribers() + (double) LEVEL_FEEDS_PER_ORDER_FEED * workload.orderSubscribers(),
+                workload.levelSubscribers() + levelFeedsPerOrderFeed * workload.orderSubscribers(),
                 LEVEL_FEEDS_PER_SHARE);
         int forSockets = ceilDiv(workload.audience(), SESSIONS_PER_PROCESS);
         return Math.max(forSockets, Math.min(wanted, cores / CORES_PER_AUDIENCE_SHARE));

@@ -12,6 +12,8 @@ import meridian.client.marketdata.MarketDataClient;
 import meridian.dropcopy.DropCopy;
 import meridian.marketdata.MarketData;
 import meridian.platform.NodeRole;
+import meridian.platform.net.NettyNetwork;
+import meridian.platform.net.Network;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.SessionKind;
@@ -44,10 +46,7 @@ class CatchingUpTest {
     @Test
     void aFirmCatchesUpAtFourTimesTheRateOfACrashAndLittleIsReadTwice() {
         assertThat(millisForAllReports(Integer.MAX_VALUE)).isLessThan(REPORTS / 320);
-        assertThat(venue.replicas.stream()
-                        .mapToLong(replica -> replica.messagesRead)
-                        .sum())
-                .isLessThan(REPORTS * 3 / 2);
+        assertThat(messagesReadAgain()).isLessThan(REPORTS * 3 / 2);
     }
 
     /** That of release 0.3.0 ends an answer at 256 KB. */
@@ -90,6 +89,42 @@ class CatchingUpTest {
 
         assertThat(venue.core.lastNumber(Channel.FEED, 1) - client.nextNumber(1))
                 .isLessThan(50 * 200);
+    }
+
+    /** The two newest runs of a book hold about 200,000 messages. */
+    @Test
+    void subscribersThatFallFarBehindOnABusyBookNeedNoReplay() {
+        var frontEnds = venue.start(NodeRole.MARKETDATA, MarketData::new);
+        try (Network unread = new NettyNetwork()) {
+            var client =
+                    new MarketDataClient(unread, venue, frontEnds, 10, PASSWORD, (book, message, offset, length) -> {});
+            client.subscribe(1, BookView.Orders, 1);
+            BooleanSupplier hasAll = () -> {
+                client.doWork(venue.nanoTime());
+                for (int polls = 0; polls < 8; polls++) {
+                    unread.poll(0);
+                }
+                return client.nextNumber(1) > venue.core.lastNumber(Channel.FEED, 1);
+            };
+            venue.runUntil("the subscriber", hasAll);
+            long readBefore = messagesReadAgain();
+
+            for (int millis = 0; millis < 500; millis++) {
+                for (int trades = 0; trades < 500; trades++) {
+                    venue.trade(10 + trades % 2, 11 - trades % 2, 1, MID, 1);
+                }
+                venue.run(1);
+            }
+            venue.runUntil("the subscriber", hasAll);
+
+            assertThat(messagesReadAgain()).isEqualTo(readBefore);
+        }
+    }
+
+    private long messagesReadAgain() {
+        return venue.replicas.stream()
+                .mapToLong(replica -> replica.messagesRead)
+                .sum();
     }
 
     private long millisForAllReports(int longestAnswer) {
