@@ -55,6 +55,7 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
                 "1 while a restart of this process would not need the other sequencers",
                 () -> raft.isSealed() ? 1 : 0);
         admin.fact("log_ends_at", () -> consensus.overrides().logEndSequence().orElse(-1L));
+        admin.fact("recovery", () -> consensus.overrides().evidence());
         admin.fact("timeline", () -> Timelines.nameOf(applier.timelines().currentId()));
         admin.fact("members", this::memberNames);
         Standby standby = consensus.standby();

@@ -14,6 +14,12 @@ public abstract class ClusterCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
+    /** For a command that runs as a step of another, on the same cluster and with the same output. */
+    protected final void actFor(ClusterCommand whole) {
+        target = whole.target;
+        spec = whole.spec;
+    }
+
     /** For remarks that must stay out of a file that the output goes to. */
     protected PrintWriter err() {
         return spec.commandLine().getErr();

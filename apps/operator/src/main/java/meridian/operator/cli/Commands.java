@@ -25,6 +25,7 @@ import meridian.operator.cli.nodes.MoveCommand;
 import meridian.operator.cli.nodes.NodeCommand;
 import meridian.operator.cli.nodes.PromoteCommand;
 import meridian.operator.cli.nodes.ReaddressCommand;
+import meridian.operator.cli.nodes.RecoverCommand;
 import meridian.operator.cli.nodes.RejectRecordCommand;
 import meridian.operator.cli.nodes.SequencerCommands;
 import meridian.operator.cli.nodes.StatusCommand;
@@ -157,6 +158,7 @@ public final class Commands {
                             SequencerCommands.Transfer.class,
                             SequencerCommands.Members.class,
                             SequencerCommands.AcceptTime.class,
+                            RecoverCommand.class,
                             SequencerCommands.PutBack.class,
                             SequencerCommands.OverrideGuard.class)),
             new Group("Change sites", List.of(MoveCommand.class, PromoteCommand.class, LostCommand.class)),

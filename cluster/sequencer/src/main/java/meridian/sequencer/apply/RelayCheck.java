@@ -97,6 +97,10 @@ public final class RelayCheck {
             return new StreamEnds(end.state().sequence(), furthest.senderId(), furthest.sequence());
         }
 
+        public long seenSequence() {
+            return sighting.map(Sighting::sequence).orElse(0L);
+        }
+
         public boolean provesALoss() {
             return relay.isPresent() || sighting.isPresent();
         }

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
@@ -155,6 +156,22 @@ public final class Overrides {
     public Optional<Long> logEndSequence() {
         return relays.findingFor(raft.last())
                 .map(finding -> finding.end().state().sequence());
+    }
+
+    public Evidence evidence() {
+        return relays.findingFor(raft.last())
+                .map(finding -> new Evidence(
+                        finding.end().position().term(),
+                        finding.end().position().index(),
+                        finding.end().state().sequence(),
+                        finding.relay().map(NodeConfig::name).orElse(""),
+                        finding.relaySequence(),
+                        finding.seenSequence(),
+                        finding.unproved().entrySet().stream()
+                                .collect(Collectors.toMap(
+                                        damaged -> damaged.getKey().name(), Map.Entry::getValue)),
+                        peers.forks().doubt().or(finding::displacement).orElse("")))
+                .orElse(Evidence.PENDING);
     }
 
     /**

@@ -64,6 +64,16 @@ public final class PromoteCommand extends ClusterCommand {
     private Cluster cluster;
     private ClusterConfig site;
 
+    /** As a step of another command, whose operator has confirmed that the other site is stopped. */
+    static PromoteCommand confirmed(ClusterCommand whole, String siteName, String reason) {
+        PromoteCommand step = new PromoteCommand();
+        step.actFor(whole);
+        step.siteName = siteName;
+        step.reason = reason;
+        step.confirmed = true;
+        return step;
+    }
+
     @Override
     public Integer call() {
         cluster = target.cluster();

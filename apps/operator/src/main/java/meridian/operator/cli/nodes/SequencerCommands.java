@@ -126,7 +126,7 @@ public final class SequencerCommands {
     }
 
     /** A disk from before a move takes its own site for the venue, and a timeline begun there would displace the venue's. */
-    private static void requireAtTheVenuesSite(Cluster cluster, NodeConfig sequencer) {
+    static void requireAtTheVenuesSite(Cluster cluster, NodeConfig sequencer) {
         if (!cluster.config().hasStandby()
                 || votesWithOtherSites(cluster, sequencer)
                 || cluster.status(sequencer).json().path("stands_by").asBoolean()) {

@@ -1,0 +1,128 @@
+package meridian.operator.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import meridian.operator.cluster.NodeStatus;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterLayout;
+import meridian.sequencer.consensus.Evidence;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+    private static final ObjectMapper JSON = new ObjectMapper();
+    private static final String WAITS = "waiting for an operator: only sequencers [3] have their data";
+
+    private final ClusterLayout layout = new ClusterLayout(Path.of("unused"))
+            .basePort(10_000)
+            .nodes(NodeRole.SEQUENCER, 3)
+            .nodes(NodeRole.RELAY, 2)
+            .nodes(NodeRole.MATCHING, 1);
+    private final Map<String, ObjectNode> answers = new HashMap<>();
+
+    @Test
+    void theLogOfTheLatestTermWinsThoughAnotherIsLonger() {
+        sequencer("sequencer-1", log(3, 90, 900));
+        sequencer("sequencer-2", log(4, 80, 800));
+        sequencer("sequencer-3", log(4, 80, 800));
+        answer("relay-1");
+
+        assertThat(plan(layout.build()))
+                .hasValue(new Plan(
+                        Plan.Way.FROM_THE_BEST_LOG,
+                        "sequencer-2",
+                        800,
+                        "sequencer-2",
+                        List.of("relay-2"),
+                        List.of(),
+                        800));
+    }
+
+    @Test
+    void aRelayThatHoldsMoreIsTheSourceAndWhatOthersHaveSeenBeyondItIsLost() {
+        sequencer("sequencer-1", new Evidence(4, 80, 800, "relay-2", 850, 860, Map.of("relay-1", 870L), ""));
+        answer("matching-1").put("certified", 880);
+
+        Plan plan = plan(layout.build()).orElseThrow();
+
+        assertThat(plan.way()).isEqualTo(Plan.Way.FROM_A_RELAY);
+        assertThat(String.join("\n", plan.inWords()))
+                .contains("850, from relay-2", "Records 851 to 880", "damage at relay-1");
+    }
+
+    @Test
+    void theCodeChangesWithWhoIsSilent() {
+        sequencer("sequencer-1", log(4, 80, 800));
+        String before = plan(layout.build()).orElseThrow().code();
+
+        answer("relay-1");
+
+        assertThat(plan(layout.build()).orElseThrow().code()).isNotEqualTo(before);
+    }
+
+    @Test
+    void thereIsNoPlanUntilAllHaveComparedOrWhileNobodyAsksForOne() {
+        sequencer("sequencer-1", log(4, 80, 800));
+        sequencer("sequencer-2", Evidence.PENDING);
+        assertThat(plan(layout.build())).isEmpty();
+
+        answers.remove("sequencer-2");
+        answers.get("sequencer-1").putArray("not_ready").add("there is no leader");
+        assertThat(plan(layout.build())).isEmpty();
+    }
+
+    @Test
+    void twoHistoriesAreNotChosenBetween() {
+        sequencer("sequencer-1", new Evidence(4, 80, 800, "", 0, 0, Map.of(), "some disk is of an abandoned timeline"));
+
+        assertThatThrownBy(() -> plan(layout.build())).hasMessageContaining("abandoned timeline");
+    }
+
+    @Test
+    void withAnArbiterASiteIsPromotedOnlyIfThoseThatAnswerAreNoMajority() {
+        ClusterConfig cluster = layout.atTwoSites().build();
+        List.of("west-sequencer-1", "west-sequencer-2", "west-sequencer-3")
+                .forEach(name ->
+                        sequencer(name, log(4, 80, 800)).put("voters", 7).putArray("not_ready"));
+        answer("west-relay-2").put("sequence", 790);
+
+        Plan plan = plan(cluster).orElseThrow();
+        assertThat(plan.way()).isEqualTo(Plan.Way.AT_ANOTHER_SITE);
+        assertThat(plan.actor()).isEqualTo("west");
+
+        sequencer("arbiter", log(4, 80, 800)).put("voters", 7).putArray("not_ready");
+        assertThat(plan(cluster)).isEmpty();
+    }
+
+    private Optional<Plan> plan(ClusterConfig cluster) {
+        List<NodeStatus> nodes = cluster.nodes().stream()
+                .map(node -> new NodeStatus(
+                        node, answers.containsKey(node.name()) ? answers.get(node.name()) : MissingNode.getInstance()))
+                .toList();
+        return new Planner(cluster, nodes).plan();
+    }
+
+    private static Evidence log(long term, long index, long sequence) {
+        return new Evidence(term, index, sequence, "", 0, 0, Map.of(), "");
+    }
+
+    private ObjectNode sequencer(String name, Evidence evidence) {
+        ObjectNode status = answer(name).put("voter", 1).put("voters", 3);
+        status.set("recovery", JSON.valueToTree(evidence));
+        status.putArray("not_ready").add(WAITS);
+        return status;
+    }
+
+    private ObjectNode answer(String name) {
+        return answers.computeIfAbsent(name, first -> JSON.createObjectNode());
+    }
+}
