@@ -2,25 +2,26 @@
 
 Status: fixed before any release.
 
-Found by: restoring a backup from before a sign-up, while a program went on repeating that customer's deposit.
+Found by: an outside test of the back office across a restore, at a54928fff.
 
 ## How it showed
 
-The next customer got the same account ID, and then the first one's deposit.
+A sign-up got account 13, and a restore lost it. The next customer got 13 too. The operator's program went on repeating the first one's deposit, as the manual says, and the second was credited.
 
 ## Cause
 
-The back office gives the ID above the highest, and a restore lowers the highest.
+The server took the number above the highest that the venue had, and nothing that the venue keeps knows of the lost ones.
 
 ## Fix
 
-After a loss of records, the back office signs nobody up until `meridian confirm-access`. That command and the runbook ask the operator first to open an account above every ID that was given out.
-The venue cannot know how many were lost. IDs in a range for each timeline would cost memory for every number that is skipped, and a name for accounts that holds the timeline would leave bare numbers as unsafe as before.
+After a timeline that follows a loss, a new sign-up gets 410 until the caller has named the highest number that it was ever given. The server opens an empty account above that, with a key that marks the loss as answered, so it still stores nothing.
+
+Skipping a fixed range would have needed no step, but nothing bounds how many sign-ups a restore loses. Numbers drawn from a hash would only have made it rarer. The first fix waited for `confirm-access`, which missed promotions, and could be given without the number.
 
 ## Test
 
-`BackupTest.aContinuousBackupOutlastsFaultsAndEveryDisk`.
+`RecoverTest`, whose recovery begins such a timeline.
 
 ## Cost
 
-Sign-ups wait for the operator, as withdrawals do. One who confirms without that step can still meet the bug.
+One more query in each sign-up, and one more step after a loss.

@@ -15,12 +15,13 @@ A hold books its steps under references of its own, and leaves the bare one free
 ## Fix
 
 The commands and files look for a hold before they withdraw. A hold and its approval look for a plain withdrawal, and cancel the hold if there is one.
+From cluster version 6 the core also refuses a withdrawal under either form once the other has been carried out, which covers programs and races.
 Debiting under the bare reference would let the core decide alone. But a plain withdrawal could then pass for a hold whose server died, and a cancel would refund money that had been paid out.
 
 ## Test
 
-`BackOfficeTest.aWithdrawalIsBookedOnceByWhicheverWayItComes`.
+`BackOfficeTest.aWithdrawalIsBookedOnceByWhicheverWayItComes` and `evenByAProgramThatAsksNobody`.
 
 ## Cost
 
-One query for each withdrawal. A program that sends the protocol's `Withdraw` for a reference that it has also held and approved still withdraws twice, and so can a command in the same milliseconds as an approval.
+One query and one more SHA-256 for each withdrawal. A reference whose hold was cancelled cannot be used by hand either.

@@ -1469,7 +1469,6 @@
     <field name="openOrders" id="6" type="int32"/>
     <field name="capacity" id="7" type="int32"/>
     <field name="withdrawalsFrozen" id="8" type="Flag" sinceVersion="3"/>
-    <field name="accessUnconfirmed" id="9" type="Flag" sinceVersion="6"/>
   </sbe:message>
   <sbe:message name="NodeReport" id="248">
     <field name="nodeId" id="1" type="int16"/>

@@ -1,6 +1,7 @@
 package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -255,6 +256,17 @@ class BackOfficeTest {
                         .text("message"))
                 .contains("kill-switch");
         assertThat(balance(account)).isEqualByComparingTo("10");
+    }
+
+    @Test
+    void evenByAProgramThatAsksNobody() {
+        int account = signUp("kim", "10");
+        first.post("/withdrawals", "kim-held", money(account, "3"));
+
+        assertThatThrownBy(
+                        () -> cluster.venue().request(operator -> operator.withdraw(account, 1, 3_000_000, "kim-held")))
+                .hasMessageContaining("ReferenceConflict");
+        assertThat(balance(account)).isEqualByComparingTo("7");
     }
 
     @Test

@@ -2,7 +2,6 @@ package meridian.operator;
 
 import static meridian.operator.SteadyTrading.whileBobTrades;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,21 +10,15 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import meridian.backup.Names;
 import meridian.backup.place.Place;
 import meridian.client.Response;
-import meridian.client.keys.MasterKey;
 import meridian.core.view.TimelineView;
 import meridian.operator.cluster.Await;
 import meridian.operator.history.Past;
 import meridian.operator.local.Layout;
-import meridian.operator.office.Clerk;
-import meridian.operator.office.Members;
-import meridian.operator.office.NewAccount;
 import meridian.operator.venue.ExampleVenue;
-import meridian.operator.venue.Venue;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -38,18 +31,6 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(600)
 class BackupTest extends BackupScene {
-    private int signUp() {
-        Venue venue = cluster.venue();
-        int staffId = venue.sessionId();
-        AtomicLong now = new AtomicLong(venue.presentSequence());
-        try (Clerk clerk =
-                new Clerk(cluster.cluster(), staffId, cluster.passwords().of(staffId), now)) {
-            return new Members(new MasterKey(new byte[MasterKey.BYTES]), 7)
-                    .openAccount(clerk, "bob", new NewAccount(0, 0, 1, 0), new Members.Terms(true, 1, 1))
-                    .accountId();
-        }
-    }
-
     @Test
     void aContinuousBackupOutlastsFaultsAndEveryDisk() throws IOException {
         create(Layout.COMPACT
@@ -99,10 +80,7 @@ class BackupTest extends BackupScene {
                 .doesNotContain("rests in the book");
         assertThat(refusal(cluster.directory(), "resume --all")).contains("see 'meridian confirm-access'");
         assertThat(refusal(cluster.directory(), "confirm-access")).contains("a key that was revoked");
-        assertThatThrownBy(this::signUp).hasMessageContaining("may have been given to a customer");
-        succeed("open-account 500");
         reopen();
-        assertThat(signUp()).isEqualTo(501);
         assertThat(Shell.succeedInTime(cluster.directory(), "order buy 0.01 BTC-USD 55000 --session 12"))
                 .contains("rests in the book");
         whileBobTrades(cluster, () -> succeed("deposit 11 1 USD --reference after"));

@@ -9,6 +9,9 @@ import java.util.regex.Pattern;
 
 /** What a bank or a chain calls a transfer: see section 9 of docs/rules.md. */
 public final class ReferenceText {
+    /** Before the reference of a withdrawal that waits for approval. */
+    public static final String HOLD = "hold:";
+
     private static final Pattern PRINTABLE = Pattern.compile("[ -~]+");
     private static final Pattern PLAIN_NUMBER = Pattern.compile("[1-9][0-9]{0,17}");
     private static final Pattern DECORATION = Pattern.compile("^0X|\\.0+$|[^0-9A-Z]");

@@ -14,7 +14,6 @@ import meridian.client.keys.ApiKey;
 import meridian.client.keys.MasterKey;
 import meridian.client.query.QueryClient;
 import meridian.client.query.SessionTerms;
-import meridian.client.query.VenueState;
 import meridian.protocol.ReferenceText;
 import meridian.protocol.sbe.RejectReason;
 
@@ -41,6 +40,7 @@ public final class Members {
 
     private final MasterKey master;
     private final int holdingAccountId;
+    private volatile String answeredLoss = "";
 
     public Members(MasterKey master, int holdingAccountId) {
         this.holdingAccountId = holdingAccountId;
@@ -49,7 +49,51 @@ public final class Members {
 
     /** If it is interrupted, it can leave an empty account that has no session and that nobody is told of. */
     public Issued openAccount(Clerk clerk, String idempotencyKey, NewAccount account, Terms terms) {
-        return issue(clerk, "account " + idempotencyKey, () -> openNextAccount(clerk, account), terms);
+        return issue(clerk, "account " + idempotencyKey, () -> openUnusedAccount(clerk, account), terms);
+    }
+
+    /** After a loss of records, only the caller knows which numbers have been given out. An API key that nobody has marks that it has said. */
+    public void goOnAbove(Clerk clerk, int highestGiven) {
+        NewAccount empty = new NewAccount(0, 0, 1, 0);
+        IntSupplier next = () -> openNextAccount(clerk, empty, highestGiven);
+        int opened = highestAccountId(clerk) <= highestGiven ? next.getAsInt() : 0;
+        newestLoss(clerk)
+                .ifPresent(mark -> issue(clerk, mark, opened == 0 ? next : () -> opened, new Terms(true, 1, 1)));
+    }
+
+    private int openUnusedAccount(Clerk clerk, NewAccount account) {
+        Optional<String> loss = newestLoss(clerk).filter(mark -> !mark.equals(answeredLoss));
+        if (loss.isPresent()) {
+            if (!hasIssued(clerk, loss.get())) {
+                throw new Refusal(
+                        410,
+                        "HistoryLost",
+                        "the venue has lost records, so the next number may be a lost customer's."
+                                + " Name the highest that you have been given, with POST /v1/account-numbers");
+            }
+            answeredLoss = loss.get();
+        }
+        return openNextAccount(clerk, account, 0);
+    }
+
+    /** As the request for the key that marks it. */
+    private static Optional<String> newestLoss(Clerk clerk) {
+        int anyAccount = highestAccountId(clerk); // The reference data has the timelines too, but is far longer.
+        return clerk.query(client -> anyAccount == 0 ? client.reference().timelines() : client.timelines(anyAccount))
+                .newestAfterLoss()
+                .map(timeline -> "loss " + timeline.name());
+    }
+
+    private static boolean hasIssued(Clerk clerk, String request) {
+        long nonce = nonceOf(request);
+        return sessionIds(nonce)
+                .mapToObj(clerk::session)
+                .takeWhile(Optional::isPresent)
+                .anyMatch(there -> there.orElseThrow().key().nonce() == nonce);
+    }
+
+    private static int highestAccountId(Clerk clerk) {
+        return clerk.query(QueryClient::venue).highestAccountId();
     }
 
     public Issued openKey(Clerk clerk, String idempotencyKey, int accountId, Terms terms) {
@@ -115,16 +159,10 @@ public final class Members {
     }
 
     /** One at a time, since all would choose the same ID. */
-    private synchronized int openNextAccount(Clerk clerk, NewAccount account) {
+    private synchronized int openNextAccount(Clerk clerk, NewAccount account, int above) {
         for (int attempt = 0; attempt < MOST_TRIES; attempt++) {
-            VenueState venue = clerk.query(QueryClient::venue);
-            if (venue.accessUnconfirmed()) {
-                throw Refusal.unavailable(
-                        "the venue has lost records, so the next account's ID may have been given to a"
-                                + " customer already: see 'meridian confirm-access'");
-            }
             // The holding account may be yet to be opened.
-            int highest = Math.max(holdingAccountId, venue.highestAccountId());
+            int highest = Math.max(Math.max(above, holdingAccountId), highestAccountId(clerk));
             int accountId = highest < NewAccount.HIGHEST_ID
                     ? highest + 1
                     : ThreadLocalRandom.current().nextInt(1, NewAccount.HIGHEST_ID);

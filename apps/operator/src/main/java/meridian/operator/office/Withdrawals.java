@@ -21,7 +21,6 @@ import meridian.protocol.sbe.TransferKind;
 public record Withdrawals(int holdingAccountId) {
     public static final int LONGEST_REFERENCE = 100;
 
-    private static final String DEBIT = "hold:";
     private static final Pattern OWN_REFERENCE = Pattern.compile("hold:.*|(held|end|void):[0-9]{6}:.*");
 
     public enum State {
@@ -40,7 +39,7 @@ public record Withdrawals(int holdingAccountId) {
 
     public record Withdrawal(String reference, int accountId, Asset asset, long atoms) {
         private Booking debit() {
-            return new Booking(TransferKind.Withdrawal, accountId, asset, atoms, DEBIT + reference);
+            return new Booking(TransferKind.Withdrawal, accountId, asset, atoms, ReferenceText.HOLD + reference);
         }
 
         /** With the account, or two customers' like references would look like one retyped at the holding account. */
@@ -201,7 +200,7 @@ public record Withdrawals(int holdingAccountId) {
     }
 
     private static Optional<Transfer> debitOf(QueryClient client, String reference) {
-        return find(client, DEBIT + reference).filter(Withdrawals::isWithdrawal);
+        return find(client, ReferenceText.HOLD + reference).filter(Withdrawals::isWithdrawal);
     }
 
     private static boolean isWithdrawal(Transfer transfer) {

@@ -21,7 +21,6 @@ public record VenueState(
         int openOrders,
         int capacity,
         boolean withdrawalsFrozen,
-        boolean accessUnconfirmed,
         Map<Integer, Long> fees,
         List<NodeState> nodes,
         List<FeeTier> feeTiers) {
@@ -53,7 +52,6 @@ public record VenueState(
                 venue.openOrders(),
                 venue.capacity(),
                 venue.withdrawalsFrozen() == Flag.Yes,
-                venue.accessUnconfirmed() == Flag.Yes,
                 fees,
                 replies.all(new NodeReportDecoder(), NodeState::of),
                 FeeTier.allOf(replies));

@@ -219,8 +219,7 @@ record Reports(Core core, Packets answer) {
                 .highestSessionId(core.highestSessionId())
                 .openOrders(core.openOrders())
                 .capacity(core.capacity())
-                .withdrawalsFrozen(flag(core.withdrawalsFrozen()))
-                .accessUnconfirmed(flag(core.accessUnconfirmed()));
+                .withdrawalsFrozen(flag(core.withdrawalsFrozen()));
         int[] witnesses = core.control().witnesses();
         for (int place = 0; place < witnesses.length; place++) {
             report.witnesses(place, (short) witnesses[place]);

@@ -89,6 +89,9 @@ public final class Treasury {
         if (refusal == null) {
             refusal = checkOwnerCanPay(from, request.assetId(), request.amount());
         }
+        if (refusal == null && hasReference && !state.tagMemory.hasPlace(sender.account(), false)) {
+            return RejectReason.VenueFull;
+        }
         if (refusal == null && !takeMemoryToReceive(to, request.assetId())) {
             return RejectReason.VenueFull;
         }
@@ -122,6 +125,15 @@ public final class Treasury {
         return null;
     }
 
+    /** The back office debits a withdrawal that it holds under a reference of its own, and the same one must not be debited by hand too. */
+    private boolean hasWithdrawnTwin(String written) {
+        String twin = written.startsWith(ReferenceText.HOLD)
+                ? written.substring(ReferenceText.HOLD.length())
+                : ReferenceText.HOLD + written;
+        Transfers.Entry earlier = state.transfers.find(ReferenceText.number(twin));
+        return earlier != null && earlier.transfer().kind() == TransferKind.Withdrawal;
+    }
+
     /** A transfer that is refused does not use up its reference. */
     private RejectReason once(int sender, Transfer transfer, long number) {
         String text = text();
@@ -135,6 +147,9 @@ public final class Treasury {
             return whyUsed(earlier.transfer(), transfer);
         }
         String written = hasText ? text : Long.toString(number);
+        if (transfer.kind() == TransferKind.Withdrawal && state.version.active() >= 6 && hasWithdrawnTwin(written)) {
+            return RejectReason.ReferenceConflict;
+        }
         List<String> days = state.version.active() >= 5 ? SpreadsheetDays.of(text, state.venue.nowNanos()) : List.of();
         similarReference = findSimilar(transfer, written);
         for (int index = 0; index < days.size() && similarReference == 0; index++) {

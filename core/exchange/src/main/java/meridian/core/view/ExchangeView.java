@@ -321,10 +321,6 @@ public abstract class ExchangeView {
         return state.venue.checked().areWithdrawalsFrozen();
     }
 
-    public final boolean accessUnconfirmed() {
-        return state.venue.checked().isAccessUnconfirmed();
-    }
-
     public final long insuranceFund() {
         return state.venue.checked().insuranceFund();
     }

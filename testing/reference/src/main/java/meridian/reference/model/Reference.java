@@ -24,6 +24,11 @@ record Reference(long given, String text) {
         return !text.isEmpty();
     }
 
+    Reference twin() {
+        String written = hasText() ? text : Long.toString(given);
+        return new Reference(0, written.startsWith("hold:") ? written.substring(5) : "hold:" + written);
+    }
+
     boolean isValid() {
         return hasText()
                 ? given == 0

@@ -105,6 +105,10 @@ final class Transfers {
         Contents earlier = contentsByReference.get(reference.number());
         require(!contents.equals(earlier), RejectReason.DuplicateReference);
         require(earlier == null, RejectReason.ReferenceConflict);
+        if (venue.version >= 6 && contents.template == WithdrawDecoder.TEMPLATE_ID) {
+            Contents twin = contentsByReference.get(reference.twin().number());
+            require(twin == null || twin.template != WithdrawDecoder.TEMPLATE_ID, RejectReason.ReferenceConflict);
+        }
         checkNotSimilar(reference.skeleton(), contents);
         for (String day : Days.of(reference, venue)) {
             venue.count(Case.REFERENCE_READ_AS_A_DATE);

@@ -9,7 +9,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "confirm-access",
-        description = "After a restore or another loss of records, allow open books, withdrawals and sign-ups again.",
+        description = "After a restore or another loss of records, let books be opened and withdrawals be made again.",
         footer = {"", "It opens no book: 'meridian resume --all' or 'meridian auction' does that."})
 public final class ConfirmAccessCommand extends OperatorCommand {
     @Option(
@@ -24,8 +24,6 @@ public final class ConfirmAccessCommand extends OperatorCommand {
             throw new OperatorException(
                     "a key that was revoked in the lost records works again, and so does a password that was changed."
                             + " Repeat every such revocation, change of password or roles, and block from your own records."
-                            + " If the back office signs customers up, open an account above the highest ID that it has ever given,"
-                            + " so that it gives no lost account's ID to somebody else."
                             + " Then give this command with --changes-are-repeated");
         }
         return request(

@@ -38,6 +38,7 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                         "/v1/accounts",
                         List.of("rights", "ordersPerSecond", "burst", "clearing", "maxOpenOrders", "maxIcebergs"),
                         this::openAccount),
+                new Route("POST", "/v1/account-numbers", List.of("highest"), this::goOnAbove),
                 new Route("GET", "/v1/accounts/{account}", List.of(), Endpoints::account),
                 new Route(
                         "POST",
@@ -62,6 +63,12 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                 call.whole("maxIcebergs", 0, 20_000, NewAccount.USUAL_ICEBERGS));
         Members.Terms terms = terms(call);
         return issued(members.openAccount(call.clerk(), call.idempotencyKey(), account, terms), terms);
+    }
+
+    private Reply goOnAbove(Call call) {
+        int highest = call.whole("highest", 0, NewAccount.HIGHEST_ID - 1);
+        members.goOnAbove(call.clerk(), highest);
+        return Reply.ok(Reply.object().put("highest", highest));
     }
 
     private Reply openKey(Call call) {

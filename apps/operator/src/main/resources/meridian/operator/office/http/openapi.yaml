@@ -35,6 +35,33 @@ paths:
         "200": { $ref: "#/components/responses/IssuedKey" }
         "201": { $ref: "#/components/responses/IssuedKey" }
         default: { $ref: "#/components/responses/Refusal" }
+  /v1/account-numbers:
+    post:
+      operationId: goOnAbove
+      summary: After the venue has lost records, name the highest account number that you were ever given. It needs the role members.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [highest]
+              properties:
+                highest: { type: integer, minimum: 0, maximum: 999998 }
+      responses:
+        "200":
+          description: Sign-ups go on, with numbers above that.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [highest]
+                properties:
+                  highest: { type: integer }
+        default: { $ref: "#/components/responses/Refusal" }
   /v1/accounts/{account}:
     get:
       operationId: getAccount
