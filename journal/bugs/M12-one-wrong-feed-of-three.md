@@ -1,6 +1,6 @@
 # M12: One wrong price feed of three could set the mark, or stop liquidation
 
-Status: partly fixed. No command makes a perpetual with one feed or two, or takes one into cluster version 6. A program that writes its own requests can still do either.
+Status: partly fixed. No request makes a perpetual with one feed or two any more. One that an earlier release has made stays so until the operator gives it three, which the command for cluster version 6 demands.
 
 Found by: a model's test of the rules and a review of the fix for K12, each on real processes.
 
@@ -94,5 +94,11 @@ The runbooks no longer offer to trust the last feed. An operator sets the price 
 A book from an earlier release used to keep its feeds for good. Now `cluster-version --activate 6` is refused, naming the books, until each has three or none. `MigrationTest` checks that on a venue of release 0.2.0, whose perpetuals have one.
 To treat such a book as having no quorum instead would have frozen its mark in the middle of an upgrade, which costs the fund too.
 
-The core still honours the field, and that is what is left. To refuse it under a new cluster version, or to let such a book only close, is one condition in `FeedDeclaration`.
-But the benchmark, the outsider's default schedules and its annex all price their perpetuals by one feed. They must first have three, which changes the workload of every fault test, so that has not been done.
+## The field is gone from the wire
+
+A program that wrote its own requests could still set `allowFewerFeeds`. A front end now sequences it as No (`UnsafeRequests`), so every core rejects the request with `TooFewFeeds`, under every cluster version. `UnsafeRequestsTest` checks that.
+
+A condition in the core would have held only from version 6. It would also have changed the workload of every fault test, since the benchmark, the outsider and the core's scenarios price their perpetuals from one session.
+So a front end leaves the field alone under `--fault-injection`, which no real venue has. The outside reproductions MG3, KN1 and CO5 list such a book, and now need their venue started with that option.
+
+An administrator can still feed three sessions from one source. No rule can see that.

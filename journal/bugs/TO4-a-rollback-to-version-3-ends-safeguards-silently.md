@@ -23,10 +23,12 @@ It concerns only a venue whose final version is still 3. Going back from version
 
 ## Fix
 
-This release has no way back to version 3. The command refuses, and a front end sequences such a `SetVersion` as one for version 0, which every released core rejects. The list of guarded accounts is gone with it. [Journal 851](../851-removing-the-unsafe-ways.md) has the other options.
+A front end sequences a program's own `SetVersion` for version 3 as one for version 0, which every released core rejects. Only the command goes back. It checks for guarded accounts a second time after `PrepareRollback`, from which record nobody can set a safeguard, so none slips in during the last second.
+
+For a while the command refused too ([journal 851](../851-removing-the-unsafe-ways.md)). That broke promises 111 and 127, and [was undone](../1201-promises-in-their-released-words.md).
 
 A front end of 0.5.0 still passes the request on, for as long as a roll leaves one running.
 
 ## Test
 
-`NoWayToVersionThreeTest`, and on real processes `MigrationTest.aClusterThatWasKilledUnderLoadGoesOnWithAllThatItHadAcknowledged`.
+`UnsafeRequestsTest`, and on real processes `MigrationTest.aClusterThatWasKilledUnderLoadGoesOnWithAllThatItHadAcknowledged`.

@@ -103,13 +103,14 @@ class MigrationTest {
         Shell.succeed(directory, "cluster-version --activate 4");
         Shell.succeed(directory, "protect --fills 5");
 
-        assertThat(Shell.on(directory, "cluster-version --roll-back").output()).contains("no way back to version 3");
+        assertThat(Shell.on(directory, "cluster-version --roll-back").output()).contains("the accounts [11]");
         Path file = directory.resolve("cluster.toml");
         Venue venue = new Venue(new Cluster(ClusterFile.read(file)), Passwords.beside(file), Passwords.FIRST_OPERATOR);
         assertThatThrownBy(() -> venue.request(operator -> operator.setVersion(3)))
                 .hasMessageContaining("VersionOutOfReach");
-        assertThat(Shell.succeed(directory, "cluster-version")).contains("version 4 is active, and has no way back");
+
         Shell.succeed(directory, "protect --off");
+        assertThat(Shell.succeed(directory, "cluster-version --roll-back")).contains("version 3 is active");
     }
 
     private static void assertThatAnOldNumberIsNotTakenForADate(Path directory) {

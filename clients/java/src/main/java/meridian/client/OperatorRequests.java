@@ -38,6 +38,7 @@ import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenClearingSessionEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.OpenSubAccountEncoder;
+import meridian.protocol.sbe.PrepareRollbackEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetAccountTierEncoder;
 import meridian.protocol.sbe.SetCapacityEncoder;
@@ -470,10 +471,15 @@ public abstract class OperatorRequests {
                 .putBooks(bookSet(instrumentIds), 0, ActivateEncoder.booksLength()));
     }
 
-    /** Moves the whole cluster to the version after the final one, or back to the final one unless that is 3. */
+    /** Moves the whole cluster to the version after the final one, or back to the final one. Only the command {@code cluster-version} goes back to 3. */
     public CompletableFuture<Response.Done> setVersion(int clusterVersion) {
         return call(buffer ->
                 new SetVersionEncoder().wrapAndApplyHeader(buffer, 0, header()).clusterVersion(int16(clusterVersion)));
+    }
+
+    /** Until the next {@link #setVersion}, the venue refuses what only cluster version 4 has, and cancels such orders. */
+    public CompletableFuture<Response.Done> prepareRollback() {
+        return call(buffer -> new PrepareRollbackEncoder().wrapAndApplyHeader(buffer, 0, header()));
     }
 
     /** Rules out a return to the version before this one, which must be active. */

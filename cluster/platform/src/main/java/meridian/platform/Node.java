@@ -91,6 +91,11 @@ public interface Node {
         return Heap.LEFT_ALONE;
     }
 
+    /** Whether it belongs to a venue for tests: one that injects faults, or that lives inside another program. */
+    default boolean isOnTrial() {
+        return false;
+    }
+
     /** True while an injected fault cuts this node off. Networks obey by themselves; shared-memory readers must ask. */
     boolean isolated();
 

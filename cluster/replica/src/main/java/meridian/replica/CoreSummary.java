@@ -1,5 +1,6 @@
 package meridian.replica;
 
+import java.util.List;
 import meridian.core.Core;
 import meridian.core.view.ControlView;
 import meridian.core.view.NodeView;
@@ -21,6 +22,7 @@ record CoreSummary(
         VersionView version,
         int rules,
         int rulesInUse,
+        List<Integer> guardedAccounts,
         long lastSwitch,
         long lastMarker,
         long lastMarkerTimeNanos,
@@ -45,7 +47,13 @@ record CoreSummary(
     }
 
     static CoreSummary of(
-            Core core, int nodeId, long requests, int lastMarkerProposer, int rulesInUse, long lastOwnProceed) {
+            Core core,
+            int nodeId,
+            long requests,
+            int lastMarkerProposer,
+            int rulesInUse,
+            List<Integer> guardedAccounts,
+            long lastOwnProceed) {
         ControlView control = core.control();
         return new CoreSummary(
                 core.sequence(),
@@ -55,6 +63,7 @@ record CoreSummary(
                 control.version(),
                 control.lastSwitchSequence() == 0 ? control.rules() : control.lastSwitchRules(),
                 rulesInUse,
+                guardedAccounts,
                 control.lastSwitchSequence(),
                 control.lastMarker(),
                 control.lastMarkerTimeNanos(),

@@ -43,6 +43,7 @@ final class ReplicaStatus {
     private volatile int rules;
     private volatile int rulesInUse;
     private volatile boolean tooFull;
+    private volatile List<Integer> guardedAccounts = List.of();
     private volatile int[] witnesses = {};
     private volatile boolean uncertified;
     private volatile boolean outOfTouch;
@@ -94,6 +95,7 @@ final class ReplicaStatus {
         admin.fact("state", () -> state.label());
         admin.fact("chain", () -> hex(certifiedChain));
         admin.fact("witnesses", () -> witnesses);
+        admin.view("guarded-accounts", parameters -> guardedAccounts);
         admin.fact("fences", () -> fences);
         admin.readiness("replica", this::whyNotReady);
     }
@@ -154,6 +156,7 @@ final class ReplicaStatus {
         rules = core.rules();
         rulesInUse = core.rulesInUse();
         tooFull = core.tooFullForVersionFive();
+        guardedAccounts = core.guardedAccounts();
     }
 
     /** In a long replay the chain value is soon gone, and the pair that was shown before is still true. */

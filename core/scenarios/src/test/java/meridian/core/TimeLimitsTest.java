@@ -12,6 +12,7 @@ import meridian.core.fixture.Maker;
 import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.PrepareRollbackEncoder;
@@ -168,6 +169,18 @@ class TimeLimitsTest {
         exchange.expectOperator("done");
         exchange.expectAsks(SPOT, level(3, 103));
         assertThat(Cores.copy(exchange.core).stateHash()).isEqualTo(exchange.core.stateHash());
+    }
+
+    @Test
+    void theOperatorCanSeeWhoWouldGoOnTradingWithoutASafeguard() {
+        Maker.of(alice).protects(1_000, 5, 0);
+        Maker.of(bob).cancelsAfter(5_000);
+        assertThat(exchange.core.control().guardedAccounts()).containsExactly(alice.account(), bob.account());
+
+        send.block(alice.account(), Flag.Yes);
+        Maker.of(bob).cancelsAfter(0);
+
+        assertThat(exchange.core.control().guardedAccounts()).isEmpty();
     }
 
     private Trader.Ticket expiring(Trader.Ticket order, long afterNanos) {

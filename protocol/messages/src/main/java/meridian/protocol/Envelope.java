@@ -19,7 +19,6 @@ import meridian.protocol.sbe.OnceDecoder;
 import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
-import meridian.protocol.sbe.SetVersionDecoder;
 import meridian.protocol.sbe.ShedEncoder;
 import meridian.protocol.sbe.ShedTaggedEncoder;
 import org.agrona.DirectBuffer;
@@ -207,17 +206,6 @@ public final class Envelope {
                     default -> length;
                 };
         return length >= field + Long.BYTES ? field : 0;
-    }
-
-    /** Where a {@code SetVersion} names this cluster version, or 0 if the request is anything else. */
-    public static int switchTo(int clusterVersion, DirectBuffer request, int offset, int length) {
-        int cargo = cargoOffset(request, offset, length);
-        int field = cargo + HEADER_BYTES + SetVersionDecoder.clusterVersionEncodingOffset();
-        return templateId(request, offset + cargo) == SetVersionDecoder.TEMPLATE_ID
-                        && length >= field + Short.BYTES
-                        && request.getShort(offset + field, LITTLE_ENDIAN) == clusterVersion
-                ? field
-                : 0;
     }
 
     public static long sequence(DirectBuffer response, int offset) {

@@ -52,6 +52,7 @@ public final class LiveNode implements Node, AutoCloseable {
     private final ClusterConfig cluster;
     private final NodeConfig config;
     private final boolean ownsProcess;
+    private final boolean faultInjection;
     private final int incarnation = new SecureRandom().nextInt(Integer.MAX_VALUE) + 1;
     private final int startSecret = new SecureRandom().nextInt() | Integer.MIN_VALUE;
     private final Optional<NodeKeys> keys;
@@ -102,6 +103,7 @@ public final class LiveNode implements Node, AutoCloseable {
         this.config = config;
         this.site = cluster.site(config.site());
         this.ownsProcess = ownsProcess;
+        this.faultInjection = faultInjection;
         this.forwarding = new Forwarding(cluster);
         admin = new AdminRegistry(config, clock(), faultInjection);
         keys = cluster.keys().map(any -> new NodeKeys(cluster, config, (kind, detail) -> admin.event(kind, 0, detail)));
@@ -304,6 +306,11 @@ public final class LiveNode implements Node, AutoCloseable {
     }
 
     /** A halted node that shares its JVM goes silent at once, like one whose process has ended. */
+    @Override
+    public boolean isOnTrial() {
+        return faultInjection || !ownsProcess;
+    }
+
     @Override
     public boolean isolated() {
         return isolated || haltReason.isDone();

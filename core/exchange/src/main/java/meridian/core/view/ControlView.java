@@ -3,11 +3,13 @@ package meridian.core.view;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import meridian.core.state.Account;
 import meridian.core.state.Fences;
 import meridian.core.state.Instruments;
 import meridian.core.state.Nodes;
 import meridian.core.state.RejectedRecords;
 import meridian.core.state.RequestEnds;
+import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.Storage;
 import meridian.core.state.Timelines;
@@ -38,6 +40,25 @@ public final class ControlView {
         this.rejectedRecords = state.rejectedRecords;
         this.storage = state.storage;
         this.instruments = state.instruments;
+    }
+
+    /** The lowest 100 accounts that can trade, and whose protection or timer a rollback would end. Only one to version 3 does. */
+    public List<Integer> guardedAccounts() {
+        if (version.active() != 4 || version.finalised() != 3) {
+            return List.of();
+        }
+        IntStream.Builder guarded = IntStream.builder();
+        Session session = new Session(state.sessions);
+        Account account = new Account(state.accounts);
+        state.protections.forEach(guarded);
+        state.timers.forEach(id -> guarded.add(session.moveTo(id).account()));
+        return guarded.build()
+                .filter(id -> !account.moveTo(id).isBlocked())
+                .sorted()
+                .distinct()
+                .limit(100)
+                .boxed()
+                .toList();
     }
 
     /** Whether activating that version, which counts more memory for the same state, would keep traders from placing orders. */

@@ -14,7 +14,6 @@ import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.ProvenLoginEncoder;
 import meridian.protocol.soup.OrderEntry;
-import meridian.protocol.version.ClusterVersions;
 import meridian.protocol.version.KnownVersions;
 import meridian.stream.ingress.Ingress;
 import org.agrona.DirectBuffer;
@@ -38,6 +37,7 @@ final class Intake {
     private final Node node;
     private final Ingress ingress;
     private final OutcomeTimer timer;
+    private final UnsafeRequests unsafeRequests;
 
     private final Admission admission;
     private final long aliveIntervalNanos;
@@ -68,6 +68,7 @@ final class Intake {
     Intake(Node node, Ingress ingress, OutcomeTimer timer) {
         this.node = node;
         this.timer = timer;
+        unsafeRequests = new UnsafeRequests(node.isOnTrial());
         aliveIntervalNanos =
                 MILLISECONDS.toNanos(node.cluster().get(Setting.GATEWAY_TIMEOUT_MS)) / ANNOUNCEMENTS_PER_TIMEOUT;
         jitter = new SplittableRandom(node.incarnation());
@@ -145,18 +146,9 @@ final class Intake {
         return scratch;
     }
 
-    /**
-     * Going back to version 3 ends protections and cancel timers without a word, and released cores accept it. So such a request
-     * goes on as a copy at offset 0 that asks for version 0, which every core rejects as out of reach. Any other is returned itself.
-     */
-    DirectBuffer withNoWayToVersionThree(DirectBuffer request, int offset, int length) {
-        int field = Envelope.switchTo(ClusterVersions.FIRST, request, offset, length);
-        if (field == 0) {
-            return request;
-        }
-        scratch.putBytes(0, request, offset, length);
-        scratch.putShort(field, (short) 0);
-        return scratch;
+    /** For an operator's request. Returns a copy at offset 0. */
+    DirectBuffer defused(DirectBuffer request, int offset, int length) {
+        return unsafeRequests.defused(request, offset, length);
     }
 
     void request(int sessionId, int epoch, DirectBuffer request, int offset, int length) {

@@ -10,6 +10,9 @@ public final class ClusterVersions {
     /** Earlier releases had none. */
     public static final int FIRST = 3;
 
+    /** What a {@code SetVersion} names to go back to the first version, once its sender has made sure that no safeguard ends unseen. */
+    public static final int FIRST_ONCE_CHECKED = 10_000 + FIRST;
+
     /** The block length of a message that a version lacks. */
     public static final int ABSENT = -1;
 

@@ -13,6 +13,7 @@ import meridian.operator.cli.OperatorCommand;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
+import meridian.operator.upgrade.WindDown;
 import meridian.operator.venue.Catalogue;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
@@ -20,6 +21,7 @@ import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.version.ClusterVersions;
+import meridian.protocol.version.KnownVersions;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,7 +42,8 @@ public final class ClusterVersionCommand extends OperatorCommand {
 
         @Option(
                 names = "--roll-back",
-                description = "Return to the final version, after 'rollback' of any newer rules.")
+                description =
+                        "Return to the final version, after 'rollback' of any newer rules. It cancels the orders that that version lacks.")
         private boolean rollBack;
 
         @Option(
@@ -89,9 +92,7 @@ public final class ClusterVersionCommand extends OperatorCommand {
                                 ? "final"
                                 : filesAreFinal(active, nodes)
                                         ? halfFinal(active)
-                                        : finalised == ClusterVersions.FIRST
-                                                ? "has no way back"
-                                                : "can be rolled back to " + finalised);
+                                        : "can be rolled back to " + finalised);
         nodes.stream()
                 .collect(Collectors.groupingBy(
                         node -> node.answered() ? "Know up to " + node.number("cluster_version_max") : "No answer",
@@ -183,15 +184,24 @@ public final class ClusterVersionCommand extends OperatorCommand {
             throw new OperatorException("cluster version " + finalised + " is final, so there is nothing to roll back");
         } else if (filesAreFinal(active, nodes)) {
             throw new OperatorException("cluster version " + active + " is " + halfFinal(active));
-        } else if (finalised == ClusterVersions.FIRST) {
-            throw new OperatorException(
-                    "there is no way back to version 3, which would end protections and cancel timers"
-                            + " without telling their owners. Go on with --finalise 4");
         }
         if (venue().cluster().config().hasStandby()) {
             requireTheOldSitesWord(venue().cluster().awaitLeader(Duration.ofSeconds(10)), replica, nodes);
         }
-        return setVersion(finalised);
+        boolean rulesFit = replica.number("rules_in_use") <= KnownVersions.ALL.newestRules(finalised);
+        return finalised == ClusterVersions.FIRST && rulesFit ? windDownTo(finalised, replica) : setVersion(finalised);
+    }
+
+    private int windDownTo(int version, NodeStatus replica) {
+        WindDown windDown = new WindDown(venue(), replica);
+        windDown.refuseGuardedAccounts();
+        out().printf(
+                        "Cancelling the orders that version %d lacks. If this is interrupted, run it again,"
+                                + " or stay on version %d with --activate.%n",
+                        version, version + 1);
+        out().flush();
+        out().printf("Cluster version %d is active (sequence %d).%n", version, windDown.perform());
+        return 0;
     }
 
     /** A backup of release 0.4.0 would neither end nor copy anything more. It keeps a link to a relay, which is how it shows. */
