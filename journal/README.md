@@ -465,6 +465,10 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1140](1140-loading-from-csv.md) Loading from CSV
 - [1141](1141-a-back-office-that-stores-nothing.md) A back office that stores nothing
 - [1142](1142-reversals-and-busts.md) Reversing a deposit and busting a trade: a design
+- [1200](1200-five-minutes-whatever-the-load.md) A tag lasts five minutes, whatever the load
+- [1201](1201-promises-in-their-released-words.md) Promises in their released words
+- [1202](1202-why-market-data-stayed-behind.md) Why market data stayed behind
+- [1203](1203-one-command-to-recover.md) One command to recover
 - [1280](1280-where-the-targets-time-goes.md) Where the target's time goes
 - [1340](1340-tests-that-failed-by-chance.md) Tests that failed by chance
 
@@ -1074,3 +1078,4 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [TU1](bugs/TU1-a-lost-accounts-id-went-to-a-stranger.md) A lost account's ID went to a stranger
 - [TU2](bugs/TU2-a-held-withdrawal-was-debited-again.md) A held withdrawal was debited again
 - [LK1](bugs/LK1-no-receipt-after-a-missed-repeat.md) No FIX receipt was kept for a minute after a repeat that was missed live
+- [DE1](bugs/DE1-a-damaged-old-entry-halted-the-leader.md) A damaged old entry halted the leader

@@ -245,12 +245,12 @@ tests:
       - {eval_time: 8m, expr: *firing, exp_samples: [{labels: '{alertname="VenueNearCapacity"}', value: 1}]}
       - {eval_time: 16m, expr: *firing, exp_samples: [{labels: '{alertname="HeapTooSmallForCapacity",node="a"}', value: 1}]}
 
-  - name: tags are forgotten, at first only after an hour
+  - name: the places for tags fill up, and empty again
     interval: 1m
     input_series:
       - *leader
-      - {series: 'meridian_tag_memory_seconds{node="a"}', values: -1x4 3600x4 40x4 400x4}
-      - {series: 'meridian_tag_memory_seconds{node="starting"}', values: -1x20}
+      - {series: 'meridian_tag_places_percent{node="a"}', values: 0x4 79x4 80x4 40x4}
+      - {series: 'meridian_tag_places_percent{node="starting"}', values: 0x20}
     promql_expr_test:
       - {eval_time: 3m, expr: *firing, exp_samples: []}
       - {eval_time: 8m, expr: *firing, exp_samples: []}

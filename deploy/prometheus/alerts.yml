@@ -123,11 +123,11 @@ groups:
           summary: "{{ $labels.node }} could run out of memory before the venue refuses orders"
           runbook: runbooks/venue-near-capacity.md
       - alert: TagMemoryShort
-        expr: min(meridian_tag_memory_seconds >= 0) < 300
+        expr: max(meridian_tag_places_percent) >= 80
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "Some session's tags are remembered for only {{ $value }} s, so a later resend can make a second order"
+          summary: "The tags of the last five minutes take {{ $value }}% of their places, and from 100% tagged orders can be refused"
           runbook: runbooks/short-tag-memory.md
 
   - name: meridian-slack

@@ -1,6 +1,6 @@
 # RC7: A resend after two minutes was filled again
 
-Status: partly fixed. A request that is made afresh makes a second order once its tag has been forgotten, which now happens only when [its room is needed](../../docs/tags.md#how-long-a-tag-is-remembered). [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) says what a whole fix would cost.
+Status: partly fixed. A request that is made afresh makes a second order once its tag has been forgotten, which happens only after five minutes, and when [its room is needed](../../docs/tags.md#how-long-a-tag-is-remembered). [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) says what a whole fix would cost.
 
 Found by: the outside test of the whole cluster under faults, and before that as X16.
 
@@ -26,7 +26,7 @@ One that is signed or dated afresh has the very bytes of a new order. To refuse 
 
 Any smaller memory gives two different pasts the same state, and must then either repeat an order or refuse a new one. A Bloom filter fills up, and in the end refuses everything. Demanding that tags rise would refuse random ones, such as UUIDs.
 
-So a remedy that keeps stock clients working can exist, but only outside the core's memory: an index of every tag on each replica's disk. The core does no I/O, so an order would have to wait for that lookup before it is applied, and the index would have to be in snapshots and backups. It has not been built.
+So a remedy that keeps stock clients working can exist, but only outside the core's memory: an index of every tag on each replica's disk. The core does no I/O, so an order would have to wait for that lookup before it is applied, and the index would have to be in snapshots and backups. It has not been built, and [journal 1200](../1200-five-minutes-whatever-the-load.md#an-index-on-disk) shows that it would only move the bound.
 
 ## Test
 

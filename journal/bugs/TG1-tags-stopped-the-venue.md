@@ -14,7 +14,7 @@ An ended tag kept its row of 160 bytes for five minutes, and a new order was ref
 
 ## Fix
 
-Ended tags take 55 bytes on pages, in room that nothing else wants, and the oldest give way. A gauge, `status` and an alert say how far back they go. [Journal 860](../860-tags-on-pages.md) has the options and the measurements.
+Ended tags take 55 bytes on pages, in room that nothing else wants, and those over five minutes old give way. A gauge, `status` and an alert warn before the places run out. [Journal 860](../860-tags-on-pages.md) has the options and the measurements.
 
 ## Test
 
@@ -22,4 +22,4 @@ Ended tags take 55 bytes on pages, in room that nothing else wants, and the olde
 
 ## Cost
 
-A heap that is too small now shortens the memory of tags, where it used to refuse orders. Snapshots grow, because a venue that uses tags in the end fills their room.
+A heap that is too small still has the busiest accounts refused, though only beyond 2.7 times the load. For a while it shortened the memory instead, which [broke promise 118](../1200-five-minutes-whatever-the-load.md). Snapshots grow, because a venue that uses tags in the end fills their room.

@@ -16,6 +16,7 @@ It cannot refuse every second use. ccxt opens its two private sockets with the s
 We tried taking it once for each path, which would let those two through. Two stock clients with one key then shut each other out in 34 of 200 starts ([the experiment](../../experiments/single-use-auth/run.mjs)).
 Nor can the venue remember for all servers. It spends a signature only under a key's login for orders, which a key that only reads lacks. Any other would displace the server that is trading for it, and no stream could be opened without a leader.
 A copy from the owner's address has the bytes and the source of her own second socket, and Bybit's protocol has no challenge for the server to send, so no remedy for that half keeps stock clients working. The other half needs a memory that all servers share without a leader, which has not been built.
+The risk replicas could be that memory, since every server's queries reach them. But a front end asks only one, so two servers' claims would meet only if each went to all, and a server would have to choose between opening no stream while one is down and failing open. A nonce in the sequence is kept for each session, and each server has its own.
 HTTPS is required beyond loopback, so a copy must come from the client's or the server's side of it.
 
 ## Test

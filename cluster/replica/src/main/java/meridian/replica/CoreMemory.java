@@ -20,7 +20,7 @@ final class CoreMemory {
     private volatile long footprintBytes;
     private volatile long roomBytes;
     private volatile long heapNeededBytes;
-    private volatile TagMemoryView tags = new TagMemoryView(0, 0, TagMemoryView.FOR_EVER, TagMemoryView.FOR_EVER);
+    private volatile TagMemoryView tags = new TagMemoryView(0, 0, TagMemoryView.FOR_EVER, TagMemoryView.FOR_EVER, 0);
 
     CoreMemory(Node node) {
         keeper = new HeapKeeper(node);
@@ -47,6 +47,11 @@ final class CoreMemory {
                         "traded_tag_memory_seconds",
                         "The same for the tags of orders that traded",
                         () -> tags.tradedSeconds());
+        node.admin()
+                .gauge(
+                        "tag_places_percent",
+                        "How much of their places the tags of the last five minutes take",
+                        () -> tags.percentQueued());
         node.admin().gauge("heap_max_bytes", "The most that the heap can grow to", Runtime.getRuntime()::maxMemory);
         node.admin()
                 .gauge(

@@ -405,12 +405,16 @@ class FixRequestsTest {
         logon = exchange.core.lastNumber(Channel.CLEARING, alice.session());
     }
 
-    /** A heap of 1 MB has 34 places for pages. */
+    /** A heap of 1 MB has 34 places for pages, of which these orders queue on 22. */
     private void overflowTheMemory() {
         send.alive(Sender.NODE, 2, 1);
         send.tick();
         for (int count = 0; count < 300; count++) {
             buy("later" + count, 1, 0);
+            for (int second = 0; second < 2; second++) {
+                send.advance(SECONDS.toNanos(1));
+                send.tick();
+            }
         }
         send.alive(Sender.NODE, 2, 4_096);
     }

@@ -10,8 +10,10 @@ import static org.assertj.core.api.Assertions.within;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import meridian.core.fixture.Cores;
@@ -33,6 +35,8 @@ import meridian.protocol.version.KnownVersions;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heap of 48 MB leaves about 7 MB for tags, which is 130,000 of them. */
@@ -72,19 +76,81 @@ class TagMemoryTest {
     }
 
     @Test
-    void noNumberOfTagsHasAnOrderRejectedAndTheGaugeSaysHowFarBackTheyGo() {
-        flood(BUSY, 100_000);
+    void atAPaceThatTheHeapCarriesNoOrderIsRejectedAndTheGaugeSaysHowFarBackTagsGo() {
+        trickle(BUSY, 100_000);
         assertThat(core.tagMemory().seconds()).isEqualTo(TagMemoryView.FOR_EVER);
 
-        flood(BUSY, OVERFLOW);
+        trickle(BUSY, OVERFLOW);
 
         TagMemoryView memory = core.tagMemory();
         assertThat(rejections).isEmpty();
         assertThat(memory.bytes() + core.footprintBytes()).isCloseTo(core.roomBytes(), within(1_000L));
-        assertThat(memory.seconds()).isCloseTo(memory.tags() / 1_000, within(1L));
+        assertThat(memory.seconds()).isCloseTo(memory.tags() / 200, within(1L));
+        assertThat(memory.percentQueued()).isBetween(55L, 70L);
         assertThat(isKnown(BUSY, tags - memory.tags() + 1)).isTrue();
         assertThat(isKnown(BUSY, tags - memory.tags())).isFalse();
         assertThat(core.stateBytes()).isLessThan(core.roomBytes());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void atAnyPaceATagMakesOneOrderForFiveMinutes(int sessions) throws IOException {
+        List<Long> accepted = new ArrayList<>();
+        for (int count = 1; count <= 3 * OVERFLOW; count++) {
+            rejections.clear();
+            order(BUSY + (int) ((tags + 1) % sessions), 99);
+            if (rejections.isEmpty()) {
+                accepted.add(tags);
+            }
+            if (count % 250 == 0) {
+                pass(100);
+            }
+        }
+        assertThat(rejections).containsExactly(RejectReason.VenueFull);
+        assertThat(accepted).hasSizeGreaterThan(70_000);
+        assertThat(core.stateBytes()).isLessThan(core.roomBytes());
+
+        for (long tag : accepted) {
+            rejections.clear();
+            tags = tag - 1;
+            order(BUSY + (int) (tag % sessions), 99);
+            assertThat(rejections).as("the repeat of %d", tag).containsExactly(RejectReason.DuplicateTag);
+        }
+        core.verify();
+        assertThat(Cores.load(Cores.snapshot(core)).tagMemory()).isEqualTo(core.tagMemory());
+    }
+
+    @Test
+    void aRefusalForWantOfAPlaceIsFinalAndOthersTradeOnAndSoDoesItsAccountLater() {
+        flood(BUSY, 110_000);
+        long refused = tags;
+        rejections.clear();
+
+        flood(QUIET, 10_000);
+        assertThat(rejections).isEmpty();
+        letFiveMinutesPass();
+        order(BUSY, 99);
+        assertThat(rejections).isEmpty();
+
+        tags = refused - 1;
+        order(BUSY, 99);
+        assertThat(rejections).containsExactly(RejectReason.VenueFull);
+    }
+
+    @Test
+    void ordersDoNotTakeTheRoomOfTagsThatAreUnderFiveMinutesOld() {
+        send.setCapacity(8_000);
+        flood(BUSY, 60_000);
+
+        for (int count = 0; count < 8_000; count++) {
+            send.order(SPOT, Side.Buy, 99, 1);
+            send.request(QUIET + count % 40);
+            send.tick();
+        }
+
+        assertThat(rejections).containsExactly(RejectReason.VenueFull);
+        assertThat(LongStream.rangeClosed(1, 60_000)).allMatch(tag -> isKnown(BUSY, tag));
+        assertThat(core.footprintBytes() + 55 * 60_000).isLessThan(core.roomBytes() + 20_000);
     }
 
     /** By docs/sizing.md, 310 orders a second need 17 MB of heap beyond the 31 MB that the footprint takes. */
@@ -98,6 +164,7 @@ class TagMemoryTest {
             send.tick();
         }
 
+        assertThat(rejections).isEmpty();
         assertThat(core.tagMemory().seconds()).isGreaterThanOrEqualTo(300);
         assertThat(isKnown(BUSY, tags + 1 - 31 * 3_000)).isTrue();
     }
@@ -105,7 +172,7 @@ class TagMemoryTest {
     @Test
     @ExpectedToFail(value = "RC7: no bounded memory holds every tag for ever", withExceptions = AssertionError.class)
     void aTagOutlastsAnyNumberOfOthers() {
-        flood(BUSY, OVERFLOW);
+        trickle(BUSY, OVERFLOW);
 
         assertThat(isKnown(BUSY, 1)).isTrue();
     }
@@ -116,7 +183,7 @@ class TagMemoryTest {
             order(BUSY, 100);
         }
 
-        flood(BUSY, 2 * OVERFLOW);
+        trickle(BUSY, 2 * OVERFLOW);
 
         assertThat(LongStream.rangeClosed(1, 12_000)).allMatch(tag -> isKnown(BUSY, tag));
         assertThat(isKnown(BUSY, 12_001)).isFalse();
@@ -124,10 +191,11 @@ class TagMemoryTest {
     }
 
     @Test
-    void theyAlsoDoWhenManySessionsTogetherFillTheQueue() {
+    void theyAlsoDoWhenManySessionsTogetherFillTheMemory() {
         int sessions = LAST - QUIET + 1;
         for (int count = 0; count < 2 * OVERFLOW; count++) {
             order(QUIET + count % sessions, count / sessions % 16 == 0 ? 100 : 99);
+            send.advance(MILLISECONDS.toNanos(5));
         }
 
         assertThat(isKnown(QUIET, 1)).isTrue();
@@ -147,14 +215,16 @@ class TagMemoryTest {
     void aFastSessionAmongManySlowOnesKeepsItsTagsForAsLongAsTheQueueDoes() {
         for (int count = 0; count < OVERFLOW; count++) {
             order(count % 20 == 0 ? BUSY : QUIET + count % (LAST - QUIET + 1), 99);
+            send.advance(MILLISECONDS.toNanos(4));
         }
 
-        assertThat(isKnown(BUSY, tags + 1 - 80_000)).isTrue();
+        assertThat(isKnown(BUSY, tags + 1 - 74_000)).isTrue();
     }
 
     @Test
-    void tagsGiveTheirRoomToOrdersEvenWhileASnapshotIsBeingTaken() throws IOException {
-        flood(BUSY, OVERFLOW);
+    void olderTagsGiveTheirRoomToOrdersEvenWhileASnapshotIsBeingTaken() throws IOException {
+        trickle(BUSY, OVERFLOW);
+        letFiveMinutesPass();
         long tagsBefore = core.tagMemory().tags();
         long stateBytes = core.stateBytes();
         byte[] before = Cores.snapshot(core);
@@ -179,15 +249,34 @@ class TagMemoryTest {
         assertThat(Cores.load(Cores.snapshot(core)).tagMemory()).isEqualTo(core.tagMemory());
     }
 
-    /** A thousand a second. */
+    /** A thousand a second, which is three times what the heap carries. */
     private void flood(int session, int orders) {
+        sendInBursts(session, orders, 100);
+    }
+
+    /** 200 a second. */
+    private void trickle(int session, int orders) {
+        sendInBursts(session, orders, 20);
+    }
+
+    private void sendInBursts(int session, int orders, int eachTick) {
         for (int count = 1; count <= orders; count++) {
             order(session, 99);
-            if (count % 100 == 0) {
-                send.advance(MILLISECONDS.toNanos(100));
-                send.tick();
+            if (count % eachTick == 0) {
+                pass(100);
             }
         }
+    }
+
+    private void letFiveMinutesPass() {
+        for (int second = 0; second <= 300; second++) {
+            pass(1_000);
+        }
+    }
+
+    private void pass(long millis) {
+        send.advance(MILLISECONDS.toNanos(millis));
+        send.tick();
     }
 
     private void order(int session, long price) {

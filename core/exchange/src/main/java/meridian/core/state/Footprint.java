@@ -149,7 +149,12 @@ public final class Footprint extends DenseTable {
     }
 
     private boolean fitsForTrader(boolean largeAccount, long more) {
-        return more == 0 || bytes() + more <= room() * (largeAccount ? 14 : 15) / 16;
+        return more == 0 || bytes() + more <= roomForTraders(largeAccount ? 14 : 15);
+    }
+
+    /** The pages in the queue of tags cannot give their room back. */
+    private long roomForTraders(int sixteenths) {
+        return Math.min(room() * sixteenths / 16, room() - TAG_PAGE_BYTES * state.tagMemory.pages.queued());
     }
 
     /** For the end of each record. */
@@ -188,10 +193,11 @@ public final class Footprint extends DenseTable {
     }
 
     public boolean fitsTagRow() {
-        return state.tags.count() < get(checkUnlessTrusting(ROW), MOST_TAGS) || bytes() + TAG_BYTES <= room() * 14 / 16;
+        return state.tags.count() < get(checkUnlessTrusting(ROW), MOST_TAGS)
+                || bytes() + TAG_BYTES <= roomForTraders(14);
     }
 
-    /** For those that are full. They are not counted, but use room that nothing else does, and give it back when something wants it. */
+    /** For those that are full. They are not counted, but use room that nothing else does, and the kept ones give it back when something wants it. */
     long placesForTagPages(int openPages) {
         return Math.max(0, Math.min(room() / 2, room() - bytes()) / TAG_PAGE_BYTES - openPages);
     }

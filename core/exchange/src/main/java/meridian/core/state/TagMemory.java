@@ -103,13 +103,23 @@ public final class TagMemory implements TagPages.Entries {
         return Footprint.TAG_PAGE_BYTES * pages.count();
     }
 
+    public long percentQueued() {
+        return pages.percentQueued();
+    }
+
+    /** Whether the account may take one more tag or reference, which will then be remembered for five minutes whatever else comes. */
+    public boolean hasPlace(int account, boolean closes) {
+        return pages.hasPlace(account, closes);
+    }
+
     /** The account must not have the tag. */
     public void addRejection(Session session, Tag tag, TagOutcome outcome) {
         takePrint(session.account(), tag);
         long fields = REASON.pack(outcome.rejection.value())
                 | DETAIL.pack(outcome.detail)
                 | FAULTY_TAG.pack(outcome.faultyTag);
-        finish(begin(session.id(), Kind.UNTRADED, REJECTED, fields, outcome.allowed, outcome.actual));
+        Kind kind = hasPlace(session.account(), false) ? Kind.UNTRADED : Kind.UNPLACED;
+        finish(begin(session.id(), kind, REJECTED, fields, outcome.allowed, outcome.actual));
     }
 
     /** Null unless the account has made a move with this one's reference. */

@@ -12,7 +12,8 @@ import meridian.core.store.Tournament;
 /**
  * The pages on which {@link TagMemory} writes, and the choice of which to forget (docs/rules/tags.md, journal/860). A session has a
  * <i>series</i> of pages for each {@link Kind} of entry. The newest page of a series is <i>open</i>. A full one joins the venue's queue,
- * leaves that to be <i>kept</i> for its series, and is forgotten when its place is needed.
+ * leaves that after five minutes to be <i>kept</i> for its series, and is forgotten when its place is needed. Nothing leaves the queue
+ * sooner, so an account may add to it only while it {@link #hasPlace has a place} (journal/1200).
  *
  * <p>A word's <i>address</i> is its page's row and then its number there. A page's key is its place in the queue, or 0 while it is
  * open, and then its series.
@@ -21,7 +22,9 @@ final class TagPages extends PackedTable {
     enum Kind {
         UNTRADED(0),
         TRADED(1),
-        MOVES(2);
+        MOVES(2),
+        /** Rejections of an account that has no place. Nothing can hold those back, so their pages do not queue. */
+        UNPLACED(3);
 
         /** Stored keys have it. */
         private final int code;
@@ -48,9 +51,15 @@ final class TagPages extends PackedTable {
     private static final int WEIGHT_OF_UNTRADED = 8;
     private static final int MOST_ROUNDS_PER_TICK = 1_000;
 
-    // The queue is kept as two lists.
-    private static final int OF_UNTRADED = 0;
-    private static final int OF_OTHERS = 1;
+    // Sixteenths of the places.
+    private static final int QUEUE_SHARE = 14;
+    private static final int QUEUE_SHARE_FOR_CLOSES = 15;
+    private static final int LEAST_KEPT_SHARE = 1;
+
+    /** How many pages an account may have in the queue for each that is free. So nobody is refused until it has 3/4 of the places. */
+    private static final int OWN_PER_FREE = 6;
+
+    private static final int ONLY_LIST = 0;
 
     private static final Layout LAYOUT = new Layout("tagPage", WIDTH);
     private static final Column USED = LAYOUT.unsigned("usedWords", 5);
@@ -65,14 +74,11 @@ final class TagPages extends PackedTable {
     private final Session owner;
     private final SummedSlabs openBySeries;
     private final RowLists queue;
-    /** Each series has two: its pages in the queue, and those that are kept. */
-    private final RowLists ofSeries;
-
-    private final Tournament mostQueued;
+    private final SummedSlabs queuedByAccount;
+    private final RowLists keptBySeries;
     private final Tournament heaviestKept;
     private int open;
     private int queued;
-    private int queuedUntraded;
     private int kept;
 
     TagPages(State state, Entries entries) {
@@ -82,13 +88,28 @@ final class TagPages extends PackedTable {
         owner = new Session(state.sessions);
         openBySeries = new SummedSlabs(state.store);
         queue = new RowLists(state.store);
-        ofSeries = new RowLists(state.store);
-        mostQueued = new Tournament(state.store);
+        queuedByAccount = new SummedSlabs(state.store);
+        keptBySeries = new RowLists(state.store);
         heaviestKept = new Tournament(state.store);
     }
 
     int count() {
         return open + queued + kept;
+    }
+
+    int queued() {
+        return queued;
+    }
+
+    /** Below 100, everybody has a place. */
+    long percentQueued() {
+        return 100L * queued / Math.max(1, places() * 3 / 4);
+    }
+
+    /** As the queue fills, whoever has most in it is refused first. Most calls need not read the account's count. */
+    boolean hasPlace(int account, boolean closes) {
+        long mayHave = OWN_PER_FREE * (places() * (closes ? QUEUE_SHARE_FOR_CLOSES : QUEUE_SHARE) / 16 - queued);
+        return queued < mayHave || queuedByAccount.getInt(account) < Math.max(1, mayHave);
     }
 
     /** Returns the address of so many new words, which are 0. Any other address may have changed. */
@@ -149,9 +170,7 @@ final class TagPages extends PackedTable {
 
     void onTick() {
         state.tagLimits.setPlaces(state.footprint.placesForTagPages(open));
-        if (queued + kept > places()) {
-            makeRoom(MOST_ROUNDS_PER_TICK);
-        }
+        makeRoom(MOST_ROUNDS_PER_TICK);
     }
 
     /** A snapshot has the pages in the order of their keys, which is that of the queue. */
@@ -165,11 +184,10 @@ final class TagPages extends PackedTable {
     protected void onMoved(int from, int to) {
         if (isOpen(to)) {
             openBySeries.setInt(series(to), to);
+        } else if (is(to, KEPT)) {
+            keptBySeries.replace(series(to), from, to);
         } else {
-            ofSeries.replace(list(to), from, to);
-            if (!is(to, KEPT)) {
-                queue.replace(part(to), from, to);
-            }
+            queue.replace(ONLY_LIST, from, to);
         }
         entries.onLeaving(from * WIDTH, end(from));
         entries.onArrived(to * WIDTH, end(to));
@@ -183,39 +201,24 @@ final class TagPages extends PackedTable {
         open--;
         openBySeries.setInt(series(row), NONE);
         changeKey(row, (state.tagLimits.nextPlaceInQueue() << SERIES_BITS) | series(row));
+        set(row, KEPT, isOf(row, Kind.UNPLACED));
         enter(row);
     }
 
     private void makeRoom(int rounds) {
         long places = places();
-        for (int round = 0; round < rounds; round++) {
-            int first = firstInQueue();
-            if (first != NONE && isDue(checkUnlessTrusting(first))) {
+        boolean hasChanged = true;
+        for (int round = 0; round < rounds && hasChanged; round++) {
+            int first = queue.first(ONLY_LIST);
+            hasChanged = first != NONE && isDue(checkUnlessTrusting(first));
+            if (hasChanged) {
                 keep(first);
-            } else if (4L * queued > 3 * places) {
-                keep(firstToLeaveEarly(places));
             }
-            if (queued + kept > places) {
-                forget(ofSeries.first(2 * heaviestKept.winner() + 1));
+            if (kept > Math.max(places - queued, places * LEAST_KEPT_SHARE / 16)) {
+                forget(keptBySeries.first(heaviestKept.winner()));
+                hasChanged = true;
             }
         }
-    }
-
-    private int firstInQueue() {
-        int untraded = queue.first(OF_UNTRADED);
-        int other = queue.first(OF_OTHERS);
-        return untraded == NONE || (other != NONE && key(other) < key(untraded)) ? other : untraded;
-    }
-
-    /** One series can shorten the others' time in the queue by no more than a twelfth, and orders that traded can take half of it. */
-    private int firstToLeaveEarly(long places) {
-        return 16 * mostQueued.greatest() > places
-                ? ofSeries.first(2 * mostQueued.winner())
-                : queue.first(2L * queuedUntraded >= queued ? OF_UNTRADED : OF_OTHERS);
-    }
-
-    private int part(int row) {
-        return isOf(row, Kind.UNTRADED) ? OF_UNTRADED : OF_OTHERS;
     }
 
     private boolean isDue(int row) {
@@ -223,18 +226,15 @@ final class TagPages extends PackedTable {
     }
 
     private void keep(int row) {
-        queued--;
-        queuedUntraded -= isOf(checkUnlessTrusting(row), Kind.UNTRADED) ? 1 : 0;
-        queue.remove(part(row), row);
-        ofSeries.remove(list(row), row);
-        mostQueued.add(series(row), -1);
+        countQueued(row, -1);
+        queue.remove(ONLY_LIST, row);
         set(row, KEPT, true);
         enter(row);
     }
 
     private void forget(int row) {
         kept--;
-        ofSeries.remove(list(checkUnlessTrusting(row)), row);
+        keptBySeries.remove(series(checkUnlessTrusting(row)), row);
         heaviestKept.add(series(row), -weightOfKept(row));
         if (!isOf(row, Kind.MOVES)) {
             state.tagHorizons.raise(accountAt(row * WIDTH), get(row, WRITTEN));
@@ -249,22 +249,24 @@ final class TagPages extends PackedTable {
         if (isOpen(row)) {
             open++;
             openBySeries.setInt(series(row), row);
-            return;
-        }
-        ofSeries.append(list(row), row);
-        if (is(row, KEPT)) {
+        } else if (is(row, KEPT)) {
             kept++;
+            keptBySeries.append(series(row), row);
             heaviestKept.add(series(row), weightOfKept(row));
         } else {
-            queued++;
-            queuedUntraded += isOf(row, Kind.UNTRADED) ? 1 : 0;
-            queue.append(part(row), row);
-            mostQueued.add(series(row), 1);
+            countQueued(row, 1);
+            queue.append(ONLY_LIST, row);
         }
     }
 
+    private void countQueued(int row, int change) {
+        int account = accountAt(row * WIDTH);
+        queued += change;
+        queuedByAccount.setInt(account, queuedByAccount.getInt(account) + change);
+    }
+
     private int weightOfKept(int row) {
-        return isOf(row, Kind.UNTRADED) ? WEIGHT_OF_UNTRADED : 1;
+        return isOf(row, Kind.UNTRADED) || isOf(row, Kind.UNPLACED) ? WEIGHT_OF_UNTRADED : 1;
     }
 
     private boolean isOf(int row, Kind kind) {
@@ -277,10 +279,6 @@ final class TagPages extends PackedTable {
 
     private int series(int row) {
         return (int) key(row) & ((1 << SERIES_BITS) - 1);
-    }
-
-    private int list(int row) {
-        return 2 * series(row) + getInt(row, KEPT);
     }
 
     private int end(int row) {

@@ -107,7 +107,9 @@ public final class Tags extends PooledTable {
 
     /** Whether there is a place for the new tag of an open order. */
     public boolean mayRename(Order order) {
-        return !staysWhenEnded(check(order.tag())) || state.footprint.fitsQueuedTag(countOf(order.account()));
+        return staysWhenEnded(check(order.tag()))
+                ? state.footprint.fitsQueuedTag(countOf(order.account()))
+                : state.tagMemory.hasPlace(order.account(), order.isReduceOnly());
     }
 
     /** At most once in a record, for an order without a tag. One that is on the book must then be saved. */

@@ -4,11 +4,13 @@ import meridian.core.state.Footprint;
 import meridian.core.state.Order;
 import meridian.core.state.State;
 import meridian.core.state.Tag;
+import meridian.core.state.TagMemory;
 import meridian.core.state.TagOutcome;
 import meridian.core.state.Tags;
 import meridian.core.state.Version;
 import meridian.core.wire.Breach;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.OrderType;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.TriggerKind;
@@ -17,6 +19,7 @@ import meridian.protocol.sbe.TriggerKind;
 final class Tagging {
     private final Version version;
     private final Tags tags;
+    private final TagMemory memory;
     private final Footprint footprint;
     private final Breach breach;
     private final Tag tag = new Tag();
@@ -28,6 +31,7 @@ final class Tagging {
     Tagging(State state, Breach breach) {
         this.version = state.version;
         this.tags = state.tags;
+        this.memory = state.tagMemory;
         this.footprint = state.footprint;
         this.breach = breach;
     }
@@ -52,7 +56,8 @@ final class Tagging {
                 isQueued || request.triggerKind() != TriggerKind.None || Matching.mayRest(request.timeInForce());
         boolean fits = isQueued
                 ? footprint.fitsQueuedTag(tags.countOf(account))
-                : !outlastsTheRecord || footprint.fitsTagRow();
+                : memory.hasPlace(account, request.reduceOnly() == Flag.Yes)
+                        && (!outlastsTheRecord || footprint.fitsTagRow());
         return fits ? null : RejectReason.VenueFull;
     }
 

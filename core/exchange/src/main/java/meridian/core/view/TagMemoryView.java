@@ -9,8 +9,9 @@ import meridian.core.state.State;
  *
  * @param seconds no session has lost a tag that ended less long ago
  * @param tradedSeconds the same for the tags of orders that traded
+ * @param percentQueued how much of their places the tags of the last five minutes take
  */
-public record TagMemoryView(long tags, long bytes, long seconds, long tradedSeconds) {
+public record TagMemoryView(long tags, long bytes, long seconds, long tradedSeconds, long percentQueued) {
     /** In place of seconds, until such a tag has been forgotten. */
     public static final long FOR_EVER = -1;
 
@@ -20,7 +21,8 @@ public record TagMemoryView(long tags, long bytes, long seconds, long tradedSeco
                 state.tagMemory.count(),
                 state.tagMemory.bytes(),
                 secondsSince(state.tagLimits.forgottenUpToMillis(), nowMillis),
-                secondsSince(state.tagLimits.tradedForgottenUpToMillis(), nowMillis));
+                secondsSince(state.tagLimits.tradedForgottenUpToMillis(), nowMillis),
+                state.tagMemory.percentQueued());
     }
 
     private static long secondsSince(long forgottenMillis, long nowMillis) {

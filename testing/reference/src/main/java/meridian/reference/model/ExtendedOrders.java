@@ -42,7 +42,7 @@ final class ExtendedOrders {
                 || request.timeInForce() == TimeInForce.GoodTillCancel
                 || request.timeInForce() == TimeInForce.PostOnly;
         if (!tag.isEmpty()) {
-            venue.tags.check(session.account, tag, mayLast);
+            venue.tags.check(session.account, tag, mayLast, request.reduceOnly() == Flag.Yes);
         }
         Instrument instrument = trading.tradable(request.instrumentId());
         if (request.triggerKind() == TriggerKind.Either && venue.finalVersion >= 6) {

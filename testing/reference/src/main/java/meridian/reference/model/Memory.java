@@ -121,7 +121,7 @@ final class Memory {
     void checkExtra(Consumer<Counts> change) {
         long footprint = after(change).footprint();
         venue.check(
-                footprint == counts.footprint() || footprint <= room() * 14 / 16,
+                footprint == counts.footprint() || fitsForTraders(footprint, 14),
                 RejectReason.VenueFull,
                 Case.NO_MEMORY_FOR_EXTRA);
     }
@@ -162,7 +162,7 @@ final class Memory {
         venue.countIf(footprint == counts.footprint() && footprint > room(), Case.ORDER_NEEDS_NO_MEMORY);
         int sixteenths = order.account.openOrders >= OpenOrders.LARGE_ACCOUNT ? 14 : 15;
         venue.check(
-                footprint == counts.footprint() || footprint <= room() * sixteenths / 16,
+                footprint == counts.footprint() || fitsForTraders(footprint, sixteenths),
                 RejectReason.VenueFull,
                 Case.NO_MEMORY_FOR_ORDER);
     }
@@ -188,7 +188,7 @@ final class Memory {
     void takeHolding() {
         long footprint = after(this::claimHolding).footprint();
         venue.check(
-                footprint == counts.footprint() || footprint <= room() * 15 / 16,
+                footprint == counts.footprint() || fitsForTraders(footprint, 15),
                 RejectReason.VenueFull,
                 Case.NO_MEMORY_FOR_MOVE);
         apply(this::claimHolding);
@@ -231,6 +231,10 @@ final class Memory {
 
     void afterRecord() {
         counts.mostHoldings = Math.max(counts.mostHoldings, holdings);
+    }
+
+    private boolean fitsForTraders(long footprint, int sixteenths) {
+        return footprint <= room() * sixteenths / 16 && footprint + 384L * venue.tags.pages.queued() <= room();
     }
 
     private Counts after(Consumer<Counts> change) {

@@ -66,6 +66,9 @@ final class SubAccounts {
                 RejectReason.StaleIndex,
                 Case.UNPRICED_MOVE);
         requireAtMost(amount, from.free(assetId), RejectReason.InsufficientFunds);
+        if (request.reference() != 0) {
+            venue.tags.pages.checkPlace(sender.account, false);
+        }
         if (venue.version >= 5 && assetId != Numbers.MARGIN_ASSET && to.funds(assetId).balance == 0) {
             venue.memory.takeHolding();
         }

@@ -4,20 +4,20 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeSet;
+import meridian.protocol.sbe.RejectReason;
 
 /** Section 13, "The memory of tags". An entry is only what is to be done when it is forgotten. */
 final class TagPages {
     enum Kind {
         UNTRADED,
         TRADED,
-        MOVES
+        MOVES,
+        UNPLACED
     }
 
     private record Name(int sessionId, Kind kind) {}
@@ -25,7 +25,6 @@ final class TagPages {
     private static final class Series {
         final Session session;
         final Kind kind;
-        final Queue<Page> queued = new ArrayDeque<>(1);
         final Queue<Page> kept = new ArrayDeque<>(1);
         Page open = new Page(this);
 
@@ -35,7 +34,7 @@ final class TagPages {
         }
 
         long keptWeight() {
-            return (kind == Kind.UNTRADED ? 8L : 1L) * kept.size();
+            return (kind == Kind.UNTRADED || kind == Kind.UNPLACED ? 8L : 1L) * kept.size();
         }
     }
 
@@ -57,13 +56,8 @@ final class TagPages {
 
     private final Venue venue;
     private final Map<Name, Series> allSeries = new HashMap<>();
-    private final Set<Page> queue = new LinkedHashSet<>();
-    /** The same pages, by whether they are untraded. */
-    private final Map<Boolean, Set<Page>> queueByKind =
-            Map.of(true, new LinkedHashSet<>(), false, new LinkedHashSet<>());
-
-    private final NavigableSet<Series> mostQueuedFirst = new TreeSet<>(
-            Comparator.<Series>comparingInt(series -> -series.queued.size()).thenComparing(OF_EQUALS));
+    private final Queue<Page> queue = new ArrayDeque<>();
+    private final Map<Account, Integer> queuedByAccount = new HashMap<>();
     private final NavigableSet<Series> heaviestFirst = new TreeSet<>(
             Comparator.<Series>comparingLong(series -> -series.keptWeight()).thenComparing(OF_EQUALS));
     private final Map<Account, Long> horizonsMillis = new HashMap<>();
@@ -83,12 +77,30 @@ final class TagPages {
         everyHorizonMillis = Math.max(everyHorizonMillis, (venue.nowNanos - 120 * Numbers.SECOND) / MILLISECOND);
     }
 
+    int queued() {
+        return queue.size();
+    }
+
+    boolean hasPlace(Account account, boolean reduceOnly) {
+        int own = queuedByAccount.getOrDefault(account, 0);
+        long limit = reduceOnly ? 15 * places() / 16 : 14 * places() / 16;
+        return own == 0 || own < 6 * (limit - queue.size());
+    }
+
+    void checkPlace(Account account, boolean reduceOnly) {
+        venue.check(hasPlace(account, reduceOnly), RejectReason.VenueFull, Case.NO_PLACE_ON_TAG_PAGES);
+    }
+
     void write(Session session, Kind kind, int words, Runnable whenForgotten) {
         Series series = allSeries.computeIfAbsent(new Name(session.id, kind), first -> new Series(session, kind));
         if (series.open.words + words > 28) {
-            queue.add(series.open);
-            queueByKind.get(kind == Kind.UNTRADED).add(series.open);
-            change(series, () -> series.queued.add(series.open));
+            if (kind == Kind.UNPLACED) {
+                venue.count(Case.UNPLACED_PAGE_KEPT);
+                keep(series.open);
+            } else {
+                queue.add(series.open);
+                queuedByAccount.merge(session.account, 1, Integer::sum);
+            }
             round();
             round();
             series.open = new Page(series);
@@ -102,11 +114,9 @@ final class TagPages {
     void onTick() {
         long room = venue.memory.room();
         placesAtTick = Math.min(room / 2, room - venue.memory.footprint()) / 384 - allSeries.size();
-        if (hasTooMany()) {
-            venue.count(Case.TAG_PAGES_GIVE_ROOM_BACK);
-            for (int rounds = 0; rounds < 1_000; rounds++) {
-                round();
-            }
+        venue.countIf(hasTooMany(), Case.TAG_PAGES_GIVE_ROOM_BACK);
+        for (int rounds = 0; rounds < 1_000 && (firstIsDue() || hasTooMany()); rounds++) {
+            round();
         }
     }
 
@@ -115,26 +125,24 @@ final class TagPages {
     }
 
     private boolean hasTooMany() {
-        return queue.size() + keptPages > places();
+        return queue.size() + keptPages > places() && keptPages > places() / 16;
+    }
+
+    private boolean firstIsDue() {
+        return !queue.isEmpty() && venue.runningNanos - queue.element().runningNanos > 300 * Numbers.SECOND;
     }
 
     private void round() {
-        Page first = queue.isEmpty() ? null : queue.iterator().next();
-        if (first != null && venue.runningNanos - first.runningNanos > 300 * Numbers.SECOND) {
+        if (firstIsDue()) {
             venue.count(Case.TAG_PAGE_KEPT_FOR_ITS_AGE);
-            keepFirstOf(first.series);
-        } else if (first != null && queue.size() > 3 * places() / 4) {
-            Series most = mostQueuedFirst.first();
-            boolean floods = most.queued.size() > places() / 16;
-            venue.count(floods ? Case.TAG_PAGE_OF_BUSIEST_KEPT : Case.FIRST_TAG_PAGE_KEPT_EARLY);
-            Set<Page> ofLargerKind = queueByKind.get(
-                    queueByKind.get(true).size() >= queueByKind.get(false).size());
-            keepFirstOf(floods ? most : ofLargerKind.iterator().next().series);
+            Page first = queue.remove();
+            queuedByAccount.merge(first.series.session.account, -1, Integer::sum);
+            keep(first);
         }
         if (hasTooMany()) {
             Series heaviest = heaviestFirst.first();
             Page oldest = heaviest.kept.element();
-            change(heaviest, heaviest.kept::remove);
+            changeKept(heaviest, heaviest.kept::remove);
             keptPages--;
             oldest.entries.forEach(Runnable::run);
             if (heaviest.kind != Kind.MOVES) {
@@ -144,18 +152,14 @@ final class TagPages {
         }
     }
 
-    private void keepFirstOf(Series series) {
-        queue.remove(series.queued.element());
-        queueByKind.get(series.kind == Kind.UNTRADED).remove(series.queued.element());
-        change(series, () -> series.kept.add(series.queued.remove()));
+    private void keep(Page page) {
+        changeKept(page.series, () -> page.series.kept.add(page));
         keptPages++;
     }
 
-    private void change(Series series, Runnable change) {
-        mostQueuedFirst.remove(series);
+    private void changeKept(Series series, Runnable change) {
         heaviestFirst.remove(series);
         change.run();
-        mostQueuedFirst.add(series);
         heaviestFirst.add(series);
     }
 }

@@ -103,11 +103,12 @@ final class Tags {
     void refuse(Session session, String text, Refusal refusal) {
         Map<String, Refusal> own = refusals.computeIfAbsent(session.account, first -> new HashMap<>());
         own.put(text, refusal);
-        pages.write(session, TagPages.Kind.UNTRADED, 4, () -> own.remove(text));
+        TagPages.Kind kind = pages.hasPlace(session.account, false) ? TagPages.Kind.UNTRADED : TagPages.Kind.UNPLACED;
+        pages.write(session, kind, 4, () -> own.remove(text));
     }
 
     /** @param mayLast whether the order has a trigger, or is GoodTillCancel or PostOnly */
-    void check(Account account, String text, boolean mayLast) {
+    void check(Account account, String text, boolean mayLast, boolean reduceOnly) {
         venue.requireFinal(4);
         require(isValid(text), RejectReason.InvalidField);
         Order earlier = takerOf(account, text);
@@ -118,7 +119,10 @@ final class Tags {
         require(refusalOf(account, text) == null, RejectReason.DuplicateTag);
         if (venue.finalVersion < 6) {
             checkRoom(account);
-        } else if (mayLast) {
+            return;
+        }
+        pages.checkPlace(account, reduceOnly);
+        if (mayLast) {
             venue.memory.checkExtra(this::countOneMore);
         }
     }
@@ -126,6 +130,8 @@ final class Tags {
     void checkRoomToRename(Order order) {
         if (hasOlderRules(order)) {
             checkRoom(order.account);
+        } else {
+            pages.checkPlace(order.account, order.reduceOnly);
         }
     }
 
