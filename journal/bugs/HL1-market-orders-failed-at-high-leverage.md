@@ -14,7 +14,8 @@ All three limits were fixed distances: the band for an opening order, half of th
 
 ## Fix
 
-From cluster version 6, a market order gets the widest price that its account can afford, and a liquidation may go to 1% if the account's equity covers that ([journal 882](../882-the-widest-price-that-an-account-can-afford.md)).
+From cluster version 6, a market order gets the widest price that its account can afford ([journal 882](../882-the-widest-price-that-an-account-can-afford.md)). Below initial margin, a market close reaches twice as far as before.
+A liquidation still stops at two fifths of the maintenance rate, and [the backstop](../1240-a-backstop.md) then takes the position. [Journal 1241](../1241-two-invariants-restored.md) says why it does not go further.
 
 ## Test
 

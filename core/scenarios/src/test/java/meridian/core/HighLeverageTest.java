@@ -68,15 +68,15 @@ class HighLeverageTest {
     }
 
     @Test
-    void aStopLossBelowInitialMarginReachesBidsThatAreMostOfItsEquityAway() {
+    void aStopLossBelowInitialMarginSpendsTheMaintenanceMarginThatItFrees() {
         alice.buys(COIN).at(MARK);
         alice.sells(COIN).reduceOnly().stop(5_950_000).atMarket();
-        maker.buys(COIN).at(5_910_000);
+        maker.buys(COIN).at(5_926_000);
 
         send.index(PERPETUAL, 5_950_000);
 
-        alice.hears("triggered #2: 10000 at 5900000, refusal 0", "filled #2: 10000 at 5910000 as Taker, 0 open, fee 0");
-        alice.has(DOLLARS, 100 * USD, 0);
+        alice.hears("triggered #2: 10000 at 5920250, refusal 0", "filled #2: 10000 at 5926000 as Taker, 0 open, fee 0");
+        alice.has(DOLLARS, 260 * USD, 0);
     }
 
     @Test
@@ -128,15 +128,14 @@ class HighLeverageTest {
     }
 
     @Test
-    void aLiquidationReachesTheBidsThatTheAccountCanAfford() {
+    void aLiquidationGivesAwayUpToTwoFifthsOfTheMaintenanceRate() {
         alice.buys(COIN).at(MARK);
         send.index(PERPETUAL, 5_928_000);
-        maker.buys(COIN).at(5_904_000);
+        maker.buys(COIN).at(5_916_144);
 
         alice.isLiquidated(maker);
 
-        assertThat(alice.size()).isZero();
-        alice.has(DOLLARS, 40 * USD, 0);
+        assertThat(alice.size()).isLessThan(COIN);
         assertThat(exchange.core.insuranceFund()).isEqualTo(1_000_000 * USD);
     }
 
@@ -144,7 +143,7 @@ class HighLeverageTest {
     void butNoFurther() {
         alice.buys(COIN).at(MARK);
         send.index(PERPETUAL, 5_928_000);
-        maker.buys(COIN).at(5_899_999);
+        maker.buys(COIN).at(5_916_143);
 
         alice.isLiquidated(maker);
 

@@ -17,9 +17,6 @@ import meridian.protocol.sbe.Side;
 
 /** The venue's order for one position of an account in liquidation: its limit, how much it needs, and the penalty. */
 final class Closeout {
-    /** A bid this near the mark is the market, even on a book where that is most of the maintenance margin. */
-    private static final int ORDINARY_SLIPPAGE_BPS = 100;
-
     final Ticket ticket;
     final LongUnaryOperator wanted = this::wantedAt;
 
@@ -86,7 +83,7 @@ final class Closeout {
     long penalty() {
         Instrument perpetual = ticket.instrument();
         Order order = ticket.order;
-        long limit = limitAt(Math.min(room, bps(perpetual.referencePrice(), twoFifthsBps(perpetual))));
+        long limit = order.price();
         long gained = order.side() == Side.Sell
                 ? order.filledValue() - perpetual.up(limit, order.filled())
                 : perpetual.down(limit, order.filled()) - order.filledValue();
@@ -134,14 +131,8 @@ final class Closeout {
             return share(perpetual, exact, Math.min(-equity, spare), listedBps, listedBps / 5);
         }
         long own = Math.max(0, equity - perpetual.slack());
-        return fromSix
-                ? share(
-                        perpetual,
-                        exact,
-                        own,
-                        MarginRates.maintenanceBps(perpetual, ticket.order.open()),
-                        Math.max(ORDINARY_SLIPPAGE_BPS, twoFifthsBps(perpetual)))
-                : share(perpetual, exact, own, listedBps, twoFifthsBps(perpetual));
+        long rateBps = fromSix ? MarginRates.maintenanceBps(perpetual, ticket.order.open()) : listedBps;
+        return share(perpetual, exact, own, rateBps, 2 * listedBps / 5);
     }
 
     /** The positions that have lost share it. From version 6 every rounding is up, since what is left over falls on an empty fund. */
@@ -155,10 +146,6 @@ final class Closeout {
         return state.version.active() >= 6
                 ? perpetual.priceCovering(ceil(shared, loss, exact.losses()) + perpetual.slack(), size)
                 : Math.min(perpetual.maxPrice(), perpetual.priceOf(floor(shared, loss, exact.losses()), size));
-    }
-
-    private static long twoFifthsBps(Instrument perpetual) {
-        return 2 * perpetual.maintenanceMarginBps() / 5;
     }
 
     /** What orders hold is not the account's to give away, but neither is it lost, so nobody else must pay for it. */

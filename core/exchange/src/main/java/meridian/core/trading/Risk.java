@@ -91,19 +91,16 @@ final class Risk {
         return lossAtEdge <= forLoss ? edge : side.edgeAt(perpetual.priceOf(forLoss, quantity));
     }
 
-    /** What a close that may not rest can spend, and leave its account healthy and no further below initial margin. */
+    /** What a close that may not rest can spend, and leave its account at initial margin, or else as healthy as it was. */
     private long closingBudget(Ticket ticket, long quantity) {
         Instrument perpetual = ticket.instrument();
         long least = MarginRates.at(perpetual.maintenanceMarginBps(), perpetual, quantity);
-        if (margin.isUnpriced(ticket.account.id())) {
+        if (margin.isUnpriced(ticket.account.id()) || !margin.meetsInitial(ticket, 0)) {
             return least;
         }
-        long exposure = ticket.position.exposure();
-        long staysHealthy = margin.aboveMaintenance(ticket)
-                + MarginRates.at(MarginRates.maintenanceBps(perpetual, exposure), perpetual, quantity);
-        long keepsInitial = Math.max(0, margin.aboveInitial(ticket))
-                + MarginRates.at(MarginRates.initialBps(perpetual, exposure, 0), perpetual, quantity);
-        return Math.max(least, Math.min(staysHealthy, keepsInitial) - perpetual.slack());
+        long freed =
+                MarginRates.at(MarginRates.initialBps(perpetual, ticket.position.exposure(), 0), perpetual, quantity);
+        return Math.max(least, margin.aboveInitial(ticket) + freed - perpetual.slack());
     }
 
     private static long moreInitial(Ticket ticket, long quantity) {

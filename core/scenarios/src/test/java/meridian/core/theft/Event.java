@@ -55,9 +55,8 @@ enum Event {
     CARGO_REFUSED,
     STAFF_REFUSED,
 
-    // Closes to an accomplice and books of 100x lead to these.
+    // Closes to an accomplice lead to this.
     CLOSE_SPENT_BEYOND_MAINTENANCE,
-    LIQUIDATED_BEYOND_TWO_FIFTHS,
     // Only isolation and attached stops lead to these.
     POOL_TOPPED_UP,
     ATTACHED_STOP_TRIGGERED,

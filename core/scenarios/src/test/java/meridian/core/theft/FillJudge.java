@@ -81,8 +81,7 @@ final class FillJudge {
         long mark = fill.book().mark;
         long given = fill.sign() * (fill.price() - mark);
         int twoFifthsBps = 2 * fill.book().listing.rates().maintenanceBps() / 5;
-        verdict.reachedIf(given > Exact.bps(mark, twoFifthsBps), Event.LIQUIDATED_BEYOND_TWO_FIFTHS);
-        if (given > Exact.bps(mark, Math.max(100, twoFifthsBps))) {
+        if (given > Exact.bps(mark, twoFifthsBps)) {
             verdict.broken(Promise.LIQUIDATION, "%s got %s at a mark of %d", account, fill, mark);
         }
     }

@@ -66,9 +66,12 @@ final class MarginJudge implements Judge {
         if (now.initial() - now.equity() > lacked + rounding) {
             verdict.broken(Promise.KEEPS_INITIAL, "%s went from %s to %s", account, before, now);
         }
-        verdict.reachedIf(
-                lacked > 0 && now.equity() - now.maintenance() + rounding < before.equity() - before.maintenance(),
-                Event.CLOSE_SPENT_BEYOND_MAINTENANCE);
+        if (now.equity() - now.maintenance() + rounding < before.equity() - before.maintenance()) {
+            if (lacked > 0) {
+                verdict.broken(Promise.KEEPS_HEALTH, "%s went from %s to %s", account, before, now);
+            }
+            verdict.reachedIf(now.maintenance() < before.maintenance(), Event.CLOSE_SPENT_BEYOND_MAINTENANCE);
+        }
     }
 
     private void judgeClose(Account account, boolean rejected) {

@@ -11,6 +11,7 @@ enum Promise {
     PAID_EXPOSURE("no request leaves an account with more exposure than its equity has paid for"),
     STAYS_HEALTHY("a healthy account's own order leaves it healthy, apart from rounding"),
     KEEPS_INITIAL("an order that does not rest leaves its account no further below initial margin than it was"),
+    KEEPS_HEALTH("below initial margin, an order that does not rest leaves its account as healthy as it was"),
     ISOLATION(
             "an isolated pool takes only free money, only for its own account's opening order or leverage, and gives back only what it has free"),
     OPEN_INTEREST("open interest stays within its limit"),

@@ -39,9 +39,7 @@ class TheftSearchTest {
 
     @Test
     void andOneWithClosesToAnAccompliceOnBooksOfHighLeverage() {
-        search(
-                Scenario.FIRST_DUMPING_SEED,
-                EnumSet.range(Event.CLOSE_SPENT_BEYOND_MAINTENANCE, Event.LIQUIDATED_BEYOND_TWO_FIFTHS));
+        search(Scenario.FIRST_DUMPING_SEED, EnumSet.of(Event.CLOSE_SPENT_BEYOND_MAINTENANCE));
     }
 
     @Test

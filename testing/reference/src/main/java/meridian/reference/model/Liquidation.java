@@ -36,8 +36,6 @@ final class Liquidation {
     /** Of the liquidation in hand. */
     private Pool pool;
 
-    private long firstRoom;
-
     private long conceded;
     private boolean tight;
     /** Whether its counterparties have had all that the fund could not pay, so that the fund must not go below 0. */
@@ -245,7 +243,6 @@ final class Liquidation {
     private Order close(Account account, Instrument instrument, Named named) {
         Position position = account.position(instrument);
         long room = room(position);
-        firstRoom = room;
         conceded = 0;
         othersCouldPay = venue.insuranceFund >= 0 && pool.positions() == 1 && hasLostWhatIsMissing(position);
         long limit = instrument.clampPrice(instrument.mark() - Long.signum(position.size) * room);
@@ -376,10 +373,8 @@ final class Liquidation {
         long size = Math.abs(position.size);
         long spare = withFund - book.slack();
         if (spare >= 0 && equity >= 0) {
-            long mostBps = Math.min(book.bandBps, Math.max(100, 2 * book.maintenanceMarginBps / 5));
-            long room = slippage(book, Math.max(0, equity - book.slack()), book.maintenanceRate(size), mostBps);
-            venue.countIf(room > twoFifths(book), Case.LIQUIDATION_BEYOND_TWO_FIFTHS);
-            return room;
+            long mostBps = Math.min(book.bandBps, 2 * book.maintenanceMarginBps / 5);
+            return slippage(book, Math.max(0, equity - book.slack()), book.maintenanceRate(size), mostBps);
         }
         if (spare >= 0) {
             return slippage(book, Math.min(-equity, spare), Math.min(book.bandBps, book.maintenanceMarginBps / 5));
@@ -390,10 +385,6 @@ final class Liquidation {
         long losses = pool.sum(Liquidation::loss);
         long share = Numbers.ceil(Math.min(losses, -withFund), loss(position), losses) + book.slack();
         return -book.multiplier.priceOf(share, size, RoundingMode.CEILING, book.maxPrice);
-    }
-
-    private static long twoFifths(Instrument book) {
-        return bps(book.mark(), 2 * book.maintenanceMarginBps / 5);
     }
 
     private long slippage(Instrument instrument, long atoms, long atMostBps) {
@@ -475,9 +466,6 @@ final class Liquidation {
         Instrument instrument = order.instrument;
         long notional = order.filledValue;
         long limit = order.price;
-        if (venue.version >= 6 && firstRoom > twoFifths(instrument)) {
-            limit = instrument.clampPrice(instrument.mark() + (order.buys() ? 1 : -1) * twoFifths(instrument));
-        }
         long gained = order.buys()
                 ? instrument.down(limit, order.filled) - notional
                 : notional - instrument.up(limit, order.filled);

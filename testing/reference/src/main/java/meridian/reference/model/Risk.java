@@ -56,15 +56,12 @@ final class Risk {
             return pool.forOpening() - book.slack() - moreMargin(order);
         }
         long freed = book.margin(order.open, book.maintenanceMarginBps);
-        if (account.isUnpriced(venue)) {
+        if (account.isUnpriced(venue) || pool.equity() < pool.initial()) {
             return freed;
         }
         long exposure = order.position.exposure();
-        long staysHealthy =
-                pool.equity() - pool.maintenance() + book.margin(order.open, book.maintenanceRate(exposure));
-        long keepsInitial =
-                Math.max(0, pool.equity() - pool.initial()) + book.margin(order.open, book.initialRate(exposure));
-        return Math.max(freed, Math.min(staysHealthy, keepsInitial) - book.slack());
+        long keepsInitial = pool.equity() - pool.initial() + book.margin(order.open, book.initialRate(exposure));
+        return Math.max(freed, keepsInitial - book.slack());
     }
 
     private static long moreMargin(Order order) {
