@@ -25,4 +25,4 @@ This also ends the lead of [journal 1131](1131-leads-after-the-new-consensus.md)
 ## What checks it
 
 The search for theft holds every liquidation's fill to two fifths again. What was an event in it, a close below initial margin that leaves its account less healthy, now breaks the promise `KEEPS_HEALTH`.
-Three scenes of `HighLeverageTest` asserted the wider limits, and now assert the old ones.
+Three scenes of `HighLeverageTest` and one of `PerpetualTest` asserted the wider limits, and now assert the old ones.

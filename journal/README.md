@@ -471,6 +471,9 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1203](1203-one-command-to-recover.md) One command to recover
 - [1280](1280-where-the-targets-time-goes.md) Where the target's time goes
 - [1340](1340-tests-that-failed-by-chance.md) Tests that failed by chance
+- [1240](1240-a-backstop.md) A backstop between the book and deleveraging
+- [1241](1241-two-invariants-restored.md) Two invariants restored
+- [1242](1242-corrections-as-built.md) Reversals and busts as built
 
 ## Bugs
 
@@ -488,7 +491,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
 - [X29](bugs/X29-nodes-that-never-became-ready.md) In a few starved runs, a node never became ready
 - [X34](bugs/X34-backups-hold-quick-hashes.md) Backups and nodes' directories hold quick hashes of traders' passwords
-- [X36](bugs/X36-liquidation-waits-for-bids.md) Liquidation waits for bids
 - [X38](bugs/X38-the-backlog-after-an-outage-is-late.md) The backlog after an outage is late
 - [X42](bugs/X42-two-silent-addresses-delay-a-stock-engine.md) Two silent addresses make a stock engine's drop copy late
 - [X44](bugs/X44-tests-that-failed-once.md) Some tests have failed once on a starved machine
@@ -540,6 +542,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [KN2, KN3](bugs/KN2-a-rejected-order-executed.md) An order that had been rejected executed when a copy of it came
 - [TG1](bugs/TG1-tags-stopped-the-venue.md) Tags stopped the venue after a few minutes
 - [TG2](bugs/TG2-a-repeated-move-paid-twice.md) `move-funds` paid twice when it was repeated
+- [X36](bugs/X36-liquidation-waits-for-bids.md) Liquidation waits for bids
 - [X8](bugs/X8-a-finished-orders-web-id-can-change.md) On a nearly full venue, a restart can change a finished order's web ID
 - [KN4](bugs/KN4-a-fast-clock-let-late-fix-orders-execute.md) A fast clock let late FIX orders execute
 - [KN5](bugs/KN5-a-fix-reset-dropped-unread-fills.md) A FIX reset dropped unread fills

@@ -1,6 +1,6 @@
 # X36: Liquidation waits for bids
 
-Status: open.
+Status: fixed.
 
 Found by: the work that [journal 650](../650-liquidation-waits-for-bids.md) describes.
 
@@ -14,16 +14,9 @@ An account is deleveraged only once it is below half of its margin.
 
 ## Fix
 
-None can exist that keeps the other promises. A position closes only if somebody takes it, and while no order is near the mark there are three who could be made to.
-
-| Who takes it | What that breaks |
-|---|---|
-| Orders further from the mark | The account gives away more than its margin, so the fund's loss has no bound |
-| Holders of the other side, at once | They lose positions for an account that can still pay its own way, although the rules promise deleveraging only below half of the margin |
-| The fund | It then holds the falling position itself, and its loss has no bound either |
-
-The wait itself costs nobody else anything, since deleveraging begins while half of the margin is left.
+From cluster version 6, [a backstop](../1240-a-backstop.md) takes over the position of an account that has waited for 250 ms. An operator enrols its firms and sets the fund's cap.
+A position closes only if somebody takes it, so accounts still wait on a venue that has no backstop, or has used it up.
 
 ## Test
 
-`KeepingUpTest.evenAnAccountThatIsNotUrgentWaitsOnlyASecondForBids` is expected to fail.
+`KeepingUpTest.evenAnAccountThatIsNotUrgentWaitsOnlyASecondForBids`, which was expected to fail and whose venue now has a cap, and `BackstopTest`.

@@ -53,6 +53,7 @@
       <validValue name="Liquidation">3</validValue>
       <validValue name="Deleveraging">4</validValue>
       <validValue name="Settlement">5</validValue>
+      <validValue name="Takeover" sinceVersion="6">6</validValue>
     </enum>
     <enum name="InstrumentKind" encodingType="uint8">
       <validValue name="Spot">1</validValue>
@@ -174,6 +175,7 @@
       <validValue name="TagForgotten" sinceVersion="6">102</validValue>
       <validValue name="InvalidLeverage" sinceVersion="6">103</validValue>
       <validValue name="PositionOpen" sinceVersion="6">104</validValue>
+      <validValue name="TooManyFirms" sinceVersion="6">105</validValue>
       <validValue name="AccessUnconfirmed" sinceVersion="6">120</validValue>
       <validValue name="ClocksInDoubt" sinceVersion="6">121</validValue>
     </enum>
@@ -214,6 +216,8 @@
       <validValue name="Deleveraging">7</validValue>
       <validValue name="Settlement">8</validValue>
       <validValue name="SubAccountTransfer" sinceVersion="4">9</validValue>
+      <validValue name="Takeover" sinceVersion="6">10</validValue>
+      <validValue name="FundCap" sinceVersion="6">11</validValue>
     </enum>
     <enum name="BookView" encodingType="uint8">
       <validValue name="Orders">1</validValue>
@@ -642,6 +646,16 @@
     <field name="maxQuantity" id="2" type="int64" description="-1 for none"/>
     <field name="accountId" id="3" type="int32"/>
     <field name="instrumentId" id="4" type="int16"/>
+  </sbe:message>
+  <sbe:message name="SetBackstop" id="50" sinceVersion="6">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="maxNotional" id="2" type="int64" description="On each perpetual; 0 ends the enrolment"/>
+    <field name="accountId" id="3" type="int32"/>
+  </sbe:message>
+  <sbe:message name="SetFundCap" id="51" sinceVersion="6">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="fundCap" id="2" type="int64"/>
+    <field name="accountId" id="3" type="int32"/>
   </sbe:message>
   <sbe:message name="OpenSubAccount" id="59" sinceVersion="4">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -1400,6 +1414,11 @@
     <field name="instrumentId" id="6" type="int16"/>
     <field name="marginMode" id="7" type="MarginMode"/>
     <field name="positionLimit" id="8" type="int64" description="-1 for none"/>
+  </sbe:message>
+  <sbe:message name="BackstopReport" id="283" sinceVersion="6">
+    <field name="amount" id="1" type="int64" description="A firm's maxNotional, or the fund's cap"/>
+    <field name="accountId" id="2" type="int32"/>
+    <field name="isFund" id="3" type="Flag"/>
   </sbe:message>
   <sbe:message name="BalanceReport" id="243">
     <field name="assetId" id="1" type="int16"/>

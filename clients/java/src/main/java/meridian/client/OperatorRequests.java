@@ -41,9 +41,11 @@ import meridian.protocol.sbe.OpenSubAccountEncoder;
 import meridian.protocol.sbe.PrepareRollbackEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetAccountTierEncoder;
+import meridian.protocol.sbe.SetBackstopEncoder;
 import meridian.protocol.sbe.SetCapacityEncoder;
 import meridian.protocol.sbe.SetFeeTierEncoder;
 import meridian.protocol.sbe.SetFeedsEncoder;
+import meridian.protocol.sbe.SetFundCapEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.SetLimitsEncoder;
 import meridian.protocol.sbe.SetPositionLimitEncoder;
@@ -403,6 +405,26 @@ public abstract class OperatorRequests {
                 .accountId(accountId)
                 .instrumentId(int16(instrumentId))
                 .maxQuantity(maxQuantity));
+    }
+
+    /**
+     * Enrols an account as a firm of the backstop, which takes over positions that the book will not take.
+     *
+     * @param maxNotional what it may hold on one side of each perpetual, in atoms of the margin asset; 0 ends its enrolment
+     */
+    public CompletableFuture<Response.Done> setBackstop(int accountId, long maxNotional) {
+        return call(buffer -> new SetBackstopEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .accountId(accountId)
+                .maxNotional(maxNotional));
+    }
+
+    /** Brings the equity of the account with which the insurance fund takes over positions to so many atoms, out of the fund or back into it. */
+    public CompletableFuture<Response.Done> setFundCap(int accountId, long cap) {
+        return call(buffer -> new SetFundCapEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .accountId(accountId)
+                .fundCap(cap));
     }
 
     /** It begins with its parent's clearing firm, limits and fee tier. */

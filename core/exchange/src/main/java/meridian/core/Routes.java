@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import meridian.core.admin.AccountTerms;
 import meridian.core.admin.Administration;
 import meridian.core.admin.Amendments;
+import meridian.core.admin.BackstopTerms;
 import meridian.core.admin.ClearingFirms;
 import meridian.core.admin.Control;
 import meridian.core.admin.Markets;
@@ -67,9 +68,11 @@ import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetAccountTierDecoder;
+import meridian.protocol.sbe.SetBackstopDecoder;
 import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetFeeTierDecoder;
 import meridian.protocol.sbe.SetFeedsDecoder;
+import meridian.protocol.sbe.SetFundCapDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLeverageDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
@@ -157,6 +160,7 @@ final class Routes {
         this.staff = new Staff(input, state);
         routeMarkets(admin.markets());
         routeAccountTerms(admin.accountTerms());
+        routeBackstop(admin.backstop());
         routeMembers(admin.members());
         routeAmendments(admin.amendments(), admin.members());
         routeFirms(admin.firms());
@@ -354,6 +358,19 @@ final class Routes {
                 AmendSessionDecoder.BLOCK_LENGTH,
                 bit(SessionKind.Operator),
                 withDone(input.bind(new AmendSessionDecoder()::wrap), members::onAmendSession));
+    }
+
+    private void routeBackstop(BackstopTerms terms) {
+        operator(
+                SetBackstopDecoder.TEMPLATE_ID,
+                SetBackstopDecoder.BLOCK_LENGTH,
+                new SetBackstopDecoder()::wrap,
+                terms::onSetBackstop);
+        operator(
+                SetFundCapDecoder.TEMPLATE_ID,
+                SetFundCapDecoder.BLOCK_LENGTH,
+                new SetFundCapDecoder()::wrap,
+                terms::onSetFundCap);
     }
 
     private void routeAccountTerms(AccountTerms terms) {

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The real liquidators keep up at the venue's stated size, so that moves which docs/solvency.md calls harmless cost the fund nothing. Books
@@ -143,11 +142,9 @@ class KeepingUpTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only below half of its margin is an account closed without bids",
-            withExceptions = AssertionError.class)
     void evenAnAccountThatIsNotUrgentWaitsOnlyASecondForBids() {
         list(1);
+        send.setFundCap(venue.open(++accounts, 0) - 1, FUND / 10);
         int account = leveragedLong(BOOK, 170_000, hedge) - 1;
         send.index(BOOK, MARK * 94 / 100);
 
@@ -155,6 +152,30 @@ class KeepingUpTest {
 
         assertThat(core.margin(account).equity())
                 .isGreaterThanOrEqualTo(core.margin(account).maintenance());
+    }
+
+    @Test
+    void butMakersHaveAMomentToBidBeforeTheBackstopTakesOver() {
+        list(1);
+        send.enrol(maker - 1, FUND);
+        int account = leveragedLong(BOOK, 170_000, hedge) - 1;
+        send.index(BOOK, MARK * 94 / 100);
+
+        risk.run(200);
+
+        assertThat(core.account(account).liquidationCount()).isZero();
+    }
+
+    @Test
+    void aBackstopThatIsFullCostsNoProposals() {
+        list(1);
+        send.enrol(maker - 1, 1);
+        int account = leveragedLong(BOOK, 170_000, hedge) - 1;
+        send.index(BOOK, MARK * 94 / 100);
+
+        risk.run(3_000);
+
+        assertThat(core.account(account).liquidationCount()).isZero();
     }
 
     private void fallBehindDust(long dollarsEach) {

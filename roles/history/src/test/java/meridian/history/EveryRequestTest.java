@@ -79,7 +79,7 @@ class EveryRequestTest {
                         MoveFundsDecoder.TEMPLATE_ID,
                         MassQuoteDecoder.TEMPLATE_ID,
                         FixRequestDecoder.TEMPLATE_ID);
-        assertThat(seen).contains("SubAccountTransfer", "Triggered", "Replaced");
+        assertThat(seen).contains("SubAccountTransfer", "FundCap", "Triggered", "Replaced");
     }
 
     @Test

@@ -51,6 +51,7 @@ import meridian.operator.cli.venue.AmendInstrumentCommand;
 import meridian.operator.cli.venue.AmendMemberCommands;
 import meridian.operator.cli.venue.ApiKeyCommand;
 import meridian.operator.cli.venue.AuctionCommand;
+import meridian.operator.cli.venue.BackstopCommands;
 import meridian.operator.cli.venue.ClearingCommands;
 import meridian.operator.cli.venue.ClusterVersionCommand;
 import meridian.operator.cli.venue.ConfirmAccessCommand;
@@ -128,6 +129,9 @@ public final class Commands {
                             AccountTermsCommands.SetFeeTier.class,
                             AccountTermsCommands.SetAccountTier.class,
                             AccountTermsCommands.SetPositionLimit.class,
+                            BackstopCommands.Show.class,
+                            BackstopCommands.Enrol.class,
+                            BackstopCommands.SetFundCap.class,
                             IndexFeedCommand.class)),
             new Group(
                     "Upgrade",

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import meridian.protocol.sbe.BackstopReportDecoder;
 import meridian.protocol.sbe.BalanceReportDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.NodeReportDecoder;
@@ -23,7 +24,15 @@ public record VenueState(
         boolean withdrawalsFrozen,
         Map<Integer, Long> fees,
         List<NodeState> nodes,
-        List<FeeTier> feeTiers) {
+        List<FeeTier> feeTiers,
+        List<Backstop> backstop) {
+    /** @param atoms a firm's most notional on one book, or the fund's cap */
+    public record Backstop(int accountId, long atoms, boolean isFund) {
+        static Backstop of(BackstopReportDecoder taker) {
+            return new Backstop(taker.accountId(), taker.amount(), taker.isFund() == Flag.Yes);
+        }
+    }
+
     public record NodeState(int id, boolean live, int oldestRules, int newestRules, long lastAliveNanos) {
         static NodeState of(NodeReportDecoder node) {
             return new NodeState(
@@ -54,6 +63,7 @@ public record VenueState(
                 venue.withdrawalsFrozen() == Flag.Yes,
                 fees,
                 replies.all(new NodeReportDecoder(), NodeState::of),
-                FeeTier.allOf(replies));
+                FeeTier.allOf(replies),
+                replies.all(new BackstopReportDecoder(), Backstop::of));
     }
 }

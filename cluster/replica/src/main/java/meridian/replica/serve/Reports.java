@@ -23,6 +23,7 @@ import meridian.protocol.QueryLimits;
 import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.AccountReportEncoder;
 import meridian.protocol.sbe.AssetReportEncoder;
+import meridian.protocol.sbe.BackstopReportEncoder;
 import meridian.protocol.sbe.BalanceReportEncoder;
 import meridian.protocol.sbe.FeeTierReportEncoder;
 import meridian.protocol.sbe.Flag;
@@ -237,6 +238,11 @@ record Reports(Core core, Packets answer) {
         }
         fees();
         IntStream.rangeClosed(1, FeeTiers.MAX_TIER).forEach(this::feeTier);
+        core.backstop()
+                .forEach(taker -> answer.add(new BackstopReportEncoder())
+                        .amount(taker.limit())
+                        .accountId(taker.accountId())
+                        .isFund(flag(taker.isFund())));
     }
 
     private void leverage(LeverageView choice) {

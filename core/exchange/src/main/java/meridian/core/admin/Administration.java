@@ -14,6 +14,7 @@ public record Administration(
         AccountTerms accountTerms,
         ClearingFirms firms,
         Treasury treasury,
+        BackstopTerms backstop,
         Control control,
         RuleSwitch ruleSwitch,
         VersionSwitch versionSwitch) {
@@ -30,6 +31,7 @@ public record Administration(
                 new AccountTerms(state, members.blocks),
                 firms,
                 new Treasury(state, margin, trading.cover(), trading.accountUpdates(), output.responses().breach),
+                new BackstopTerms(state, margin, trading.cover(), trading.accountUpdates(), output.responses().breach),
                 new Control(state, members),
                 new RuleSwitch(state, trading.cancels(), output.feed()),
                 new VersionSwitch(state));

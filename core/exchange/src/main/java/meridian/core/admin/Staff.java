@@ -37,6 +37,7 @@ import meridian.protocol.sbe.PrepareRollbackDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetAccountTierDecoder;
+import meridian.protocol.sbe.SetBackstopDecoder;
 import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetFeeTierDecoder;
 import meridian.protocol.sbe.SetFeedsDecoder;
@@ -119,6 +120,7 @@ public final class Staff {
                     OpenSubAccountDecoder.TEMPLATE_ID,
                     AmendAccountDecoder.TEMPLATE_ID,
                     SetAccountTierDecoder.TEMPLATE_ID,
+                    SetBackstopDecoder.TEMPLATE_ID,
                     OpenClearingSessionDecoder.TEMPLATE_ID,
                     SetSenderCompIdDecoder.TEMPLATE_ID -> MEMBERS.bit;
             case OpenSessionDecoder.TEMPLATE_ID -> runsTheVenue(openSession.kind()) ? ADMINISTRATOR : MEMBERS.bit;

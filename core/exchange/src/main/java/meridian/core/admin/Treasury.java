@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import meridian.core.state.Account;
 import meridian.core.state.Assets;
+import meridian.core.state.Backstops;
 import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.state.Transfer;
@@ -26,7 +27,7 @@ import meridian.protocol.sbe.WithdrawDecoder;
 
 /** Money entering and leaving the venue, or moving within a family of accounts. Each request returns null if it was carried out. */
 public final class Treasury {
-    private static final long MAX_SUPPLY = 1_000_000_000_000_000_000L;
+    static final long MAX_SUPPLY = 1_000_000_000_000_000_000L;
     static final int FEE_ACCOUNT = 0;
     private static final int WHOLE_VENUE = 0;
 
@@ -274,6 +275,9 @@ public final class Treasury {
     }
 
     private RejectReason checkOwnerCanPay(int account, int asset, long amount) {
+        if (account == state.backstops.account(Backstops.FUND_ROW)) {
+            return RejectReason.NotPermitted;
+        }
         if (owner.moveTo(account).areWithdrawalsFrozen()) {
             return RejectReason.WithdrawalsFrozen;
         }

@@ -28,6 +28,7 @@ public final class State {
     public final Accounts accounts = store.add(new Accounts(store));
     public final MarginChoices choices = store.add(new MarginChoices(store, this));
     public final FeeTiers feeTiers = store.add(new FeeTiers(store));
+    public final Backstops backstops = store.add(new Backstops(store));
     public final SubAccounts subAccounts = store.add(new SubAccounts(store, passing));
     public final Sessions sessions = store.add(new Sessions(store));
     public final Logins logins = store.add(new Logins(store));

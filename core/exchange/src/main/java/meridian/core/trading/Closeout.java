@@ -28,6 +28,9 @@ final class Closeout {
 
     private final Totals totals = new Totals();
     private long room;
+    /** What a takeover gives away on each unit, or -1 if the account and the fund cannot pay for one. */
+    private long discount;
+
     private long conceded;
     private boolean tight;
 
@@ -69,6 +72,14 @@ final class Closeout {
     /** Whether the account and the fund can pay for the position at the mark, but not for any rounding. */
     boolean isTight() {
         return tight;
+    }
+
+    boolean mayBeTakenOver() {
+        return discount >= 0;
+    }
+
+    long takeoverPrice() {
+        return limitAt(discount);
     }
 
     void onDeleveraged(long price, long quantity) {
@@ -123,6 +134,7 @@ final class Closeout {
         long withFund = equity + Math.max(0, state.venue.insuranceFund());
         long spare = withFund - (fromSix ? perpetual.slack() : 0);
         tight = spare < 0 && withFund >= 0;
+        discount = spare < 0 ? -1 : 0;
         if (spare < 0) {
             return tight ? 0 : -unpaidOnAUnit(perpetual, exact, -withFund);
         }
@@ -132,6 +144,7 @@ final class Closeout {
         }
         long own = Math.max(0, equity - perpetual.slack());
         long rateBps = fromSix ? MarginRates.maintenanceBps(perpetual, ticket.order.open()) : listedBps;
+        discount = share(perpetual, exact, own, rateBps, listedBps / 5);
         return share(perpetual, exact, own, rateBps, 2 * listedBps / 5);
     }
 

@@ -65,6 +65,11 @@ public final class Cover {
         return reserves(state) - deficits;
     }
 
+    /** Without the fees. */
+    public long ofFundAlone() {
+        return amount() - reserves(state) + state.venue.insuranceFund();
+    }
+
     void onTick() {
         long lead = state.drift.ofMarksAlone(state.drift.lead()) + FORESIGHT_PARTS;
         long mostVisits = state.visits + VISITS_PER_TICK;

@@ -23,7 +23,9 @@ import meridian.protocol.sbe.Side;
 public final class Liquidations {
     /** In place of a counterparty's name, it has the core go on with those who hold most. */
     public static final int LARGEST_HOLDERS = -1;
-    /** How many of those one record takes. Their orders that it cancels count too. */
+    /** Likewise, it says that the account has waited long enough for the backstop to take over. */
+    public static final int BACKSTOP = -2;
+    /** How many largest holders one record takes. Their orders that it cancels count too. */
     public static final int MOST_LARGEST_HOLDERS = 1_000;
     /** In place of an account, it has the core go on with its own search for distress, unless risk is prompt. */
     public static final int ROLL_CALL = -1;
@@ -47,6 +49,7 @@ public final class Liquidations {
     private final Cancels cancels;
     private final MassCancels massCancels;
     private final Matching matching;
+    private final Takeovers takeovers;
     private final Deleveraging deleveraging;
     private final Shortfalls shortfalls;
     private final AccountUpdates updates;
@@ -64,6 +67,7 @@ public final class Liquidations {
             Cancels cancels,
             MassCancels massCancels,
             Matching matching,
+            Takeovers takeovers,
             Deleveraging deleveraging,
             Shortfalls shortfalls,
             AccountUpdates updates,
@@ -74,6 +78,7 @@ public final class Liquidations {
         this.cancels = cancels;
         this.massCancels = massCancels;
         this.matching = matching;
+        this.takeovers = takeovers;
         this.deleveraging = deleveraging;
         this.shortfalls = shortfalls;
         this.updates = updates;
@@ -237,7 +242,11 @@ public final class Liquidations {
         }
         // If dust has used up the meetings, the next proposal goes on to the real orders behind it, but not for ever.
         boolean stalled = usesBook && closeout.ticket.side().crosses(order.price());
-        if ((!stalled || choices.countStall(account, pool)) && closeout.isUrgent()) {
+        if (stalled && !choices.countStall(account, pool)) {
+            return;
+        }
+        takeovers.offer(closeout, proposal);
+        if (closeout.wantedAt(perpetual.referencePrice()) > 0 && closeout.isUrgent()) {
             deleveraging.close(closeout, proposal);
         }
     }

@@ -132,6 +132,15 @@ public final class Margin {
         return ticket.isIsolated() ? aboveInitial(ticket) >= cost : covers(ticket.account, ticket.held.unheld() - cost);
     }
 
+    boolean meetsInitial(Account account, long cost) {
+        return covers(account, cash(account.id()) - cost);
+    }
+
+    /** By the estimate alone, so it may say yes wrongly. */
+    boolean mayMeetInitial(Account account, long cost) {
+        return surplus(account, cash(account.id()) - cost) >= -account.doubt(drift);
+    }
+
     /** Whether an order that is not closing may cost this much. It is cheaper than {@link #forOpening}. */
     boolean mayOpen(Ticket ticket, long cost) {
         if (!ticket.isIsolated()) {

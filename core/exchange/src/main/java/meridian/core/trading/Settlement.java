@@ -106,7 +106,11 @@ final class Settlement {
                 execution.quantity());
         settle(imposed, liquidity, 0);
         imposed.finish();
-        ChangeCause cause = liquidity == Liquidity.Settlement ? ChangeCause.Settlement : ChangeCause.Deleveraging;
+        ChangeCause cause = switch (liquidity) {
+            case Settlement -> ChangeCause.Settlement;
+            case Takeover -> ChangeCause.Takeover;
+            default -> ChangeCause.Deleveraging;
+        };
         updates.positionChanged(imposed.account, perpetual.id(), cause, Sides.signed(side, execution.quantity()));
     }
 

@@ -60,6 +60,7 @@ public record Trading(
                         cancels,
                         massCancels,
                         matching,
+                        new Takeovers(state, margin, settlement, cancels, output.feed()),
                         deleveraging,
                         shortfalls,
                         updates,

@@ -66,6 +66,11 @@ public abstract class ExchangeView {
         return ownOrders;
     }
 
+    /** The fund's account, if there is one, and then the firms. */
+    public final List<BackstopView> backstop() {
+        return state.backstops.view();
+    }
+
     public final int highestSessionId() {
         return state.sessions.highestRow();
     }
@@ -277,7 +282,7 @@ public abstract class ExchangeView {
 
     /** From now on this copy tells of the margins that change, which costs it a few hundredths of its time. */
     public final MarginReader followMargins(MarginVisitor first) {
-        return new MarginReader(state, first);
+        return new MarginReader(state, margin, first);
     }
 
     @SuppressWarnings("ReferenceEquality")

@@ -14,6 +14,8 @@ import meridian.core.state.State;
 import meridian.core.state.TouchedAccounts;
 import meridian.core.store.Numbers;
 import meridian.core.store.Places;
+import meridian.core.trading.BackstopRoom;
+import meridian.core.trading.Margin;
 import meridian.protocol.sbe.DiskLevel;
 
 /**
@@ -38,6 +40,7 @@ public final class MarginReader {
     private final Account account;
     private final Position position;
     private final Order order;
+    private final BackstopRoom backstop;
     private final MarginTerms[] terms = new MarginTerms[ExchangeView.MAX_INSTRUMENT_ID + 1];
     private final int[] amendmentsSeen = new int[terms.length];
     private MarginVisitor visitor;
@@ -47,7 +50,8 @@ public final class MarginReader {
     private long nextChange;
     private int nextPlace = 1;
 
-    MarginReader(State state, MarginVisitor first) {
+    MarginReader(State state, Margin margin, MarginVisitor first) {
+        backstop = new BackstopRoom(state, margin);
         visitor = first;
         this.state = state;
         touched = state.touched;
@@ -79,15 +83,18 @@ public final class MarginReader {
         try {
             long nowNanos = state.venue.checked().lastTimeNanos();
             boolean disksHaveRoom = state.storage.diskLevel() != DiskLevel.Full;
+            boolean hasBackstop = state.backstops.isInUse();
             for (int id = 1; id <= state.instruments.highestRow(); id++) {
                 Instrument book = state.instruments.find(id);
                 if (book != null && book.isPerpetual()) {
                     visitor.onPerpetual(id, terms(book), book.markPrice(), book.fundingIndex(), book.openInterest());
                     for (int sign = 1; sign >= -1; sign -= 2) {
+                        long toClose = wanted.quantity(id, sign);
                         visitor.onSide(
                                 state.positions.holders.count(id, sign),
                                 disksHaveRoom && book.allowsLiquidating(sign, nowNanos),
-                                depth(book, sign, wanted.quantity(id, sign)));
+                                depth(book, sign, toClose),
+                                toClose == 0 ? hasBackstop : backstop.mayHaveAny(book.side(Sides.closing(-sign))));
                     }
                 }
             }

@@ -21,6 +21,7 @@ public interface MarginVisitor {
      * @param mayBeLiquidated whether the venue's disks, and the book's status and index, allow that now
      * @param depth the quantity that rests as near to the mark as such a liquidation could ever reach. It is counted only as far as
      *     was wanted, and is 0 only if there is none
+     * @param hasBackstop whether the backstop seems to have room for some of them. Unless some were wanted, that is only whether there is one
      */
-    void onSide(int holders, boolean mayBeLiquidated, long depth);
+    void onSide(int holders, boolean mayBeLiquidated, long depth, boolean hasBackstop);
 }

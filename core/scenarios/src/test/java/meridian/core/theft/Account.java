@@ -26,6 +26,10 @@ final class Account {
     long coins;
     long liquidations;
     boolean inFeeTier;
+    /** The most that it may take over on one book. It is 0 unless it is of the backstop. */
+    long maxNotional;
+
+    boolean isTheFunds;
     /** Whether it has ever set a timer. */
     boolean timed;
 
@@ -153,6 +157,7 @@ final class Account {
     private Figures figures() {
         long worth = balance;
         long initial = 0;
+        long initialOfPositions = 0;
         long maintenance = 0;
         int held = 0;
         long[] exposures = new long[positions.size()];
@@ -163,13 +168,15 @@ final class Account {
             held += position.size == 0 ? 0 : 1;
             worth += position.unrealised();
             initial += book.listing.initial(book.mark, exposure);
+            initialOfPositions += book.listing.initial(book.mark, Math.abs(position.size));
             maintenance += book.listing.maintenance(book.mark, exposure);
         }
         long holds = 0;
         for (OpenOrder order : orders) {
             holds += order.hold();
         }
-        return new Figures(balance, worth, holds, initial, maintenance, exposures, held, orders.size());
+        return new Figures(
+                balance, worth, holds, initial, initialOfPositions, maintenance, exposures, held, orders.size());
     }
 
     @Override

@@ -6,7 +6,9 @@ import java.util.stream.IntStream;
 import meridian.protocol.Channel;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.sbe.AuctionUpdateDecoder;
+import meridian.protocol.sbe.BalanceChangedDecoder;
 import meridian.protocol.sbe.BookTradeDecoder;
+import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.DoneDecoder;
 import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
 import meridian.protocol.sbe.InstrumentUpdateDecoder;
@@ -110,11 +112,20 @@ final class Bookkeeper implements OutputHandler {
                 onCancelled(account, new OrderCancelledDecoder().wrapAndApplyHeader(message, offset, header));
             case OrderFilledDecoder.TEMPLATE_ID ->
                 onFilled(account, new OrderFilledDecoder().wrapAndApplyHeader(message, offset, header));
+            case BalanceChangedDecoder.TEMPLATE_ID ->
+                onBalanceChanged(account, new BalanceChangedDecoder().wrapAndApplyHeader(message, offset, header));
             case LiquidatedDecoder.TEMPLATE_ID ->
                 onLiquidated(account, new LiquidatedDecoder().wrapAndApplyHeader(message, offset, header));
             default -> {}
         }
         account.pools().forEach(Account::changed);
+    }
+
+    /** Other changes are known from the request, or from another output. */
+    private void onBalanceChanged(Account account, BalanceChangedDecoder change) {
+        if (change.cause() == ChangeCause.FundCap) {
+            ledger.payFromFund(account, change.amount());
+        }
     }
 
     private void onRejected(RejectedDecoder rejected) {
@@ -253,8 +264,9 @@ final class Bookkeeper implements OutputHandler {
         Book book = ledger.book(filled.instrumentId());
         Account account = owner.pool(book);
         Liquidity liquidity = filled.liquidity();
-        boolean maker =
-                liquidity == Liquidity.Maker || liquidity == Liquidity.Deleveraging && !request.liquidates(account);
+        boolean maker = liquidity == Liquidity.Maker
+                || (liquidity == Liquidity.Deleveraging || liquidity == Liquidity.Takeover)
+                        && !request.liquidates(account);
         long price = filled.price();
         long quantity = filled.quantity();
         boolean makerBuys = maker == (filled.side() == Side.Buy);
@@ -278,6 +290,7 @@ final class Bookkeeper implements OutputHandler {
         long paid = liquidated.insurancePaid();
         verdict.reachedIf(account.isIsolated() && liquidated.quantity() > 0, Event.POOL_LIQUIDATED);
         verdict.reachedIf(account.isIsolated() && paid > 0, Event.FUND_PAID_FOR_POOL);
+        verdict.reachedIf(account.isTheFunds && liquidated.quantity() > 0, Event.FUNDS_ACCOUNT_LIQUIDATED);
         ledger.liquidated(account, liquidated.penalty(), paid);
         fillJudge.judgeLiquidation(account, request, liquidated.penalty(), paid);
         account.liquidations += request.liquidates(account) ? 1 : 0;

@@ -68,11 +68,17 @@ final class Episode {
         Listing spot = ledger.book(Scenario.SPOT).listing;
         for (Account account : ledger.accounts.subList(0, scenario.accounts())) {
             long stake = scenario.stake() * (account.id == scenario.marketMaker() ? MAKER_STAKES : 1);
+            if (account.id == scenario.fundsAccount()) {
+                continue;
+            }
             long quantity = Exact.ceil(stake, spot.divisor(), spot.units().price() * spot.multiplier());
             venue.transfer(account, Scenario.DOLLARS, stake);
             venue.transfer(account, Scenario.COINS, spot.coinAtoms(quantity));
         }
         venue.fund(scenario.fund());
+        if (scenario.backstops()) {
+            operator.setCap(ledger.account(scenario.fundsAccount()), scenario.fund() / 10);
+        }
         quote();
     }
 
@@ -109,6 +115,13 @@ final class Episode {
             case TICK -> venue.tick();
             case AMEND -> operator.amend(step, book);
             case FEE_TIER -> operator.giveTier(step, account);
+            case ENROL ->
+                operator.enrol(
+                        account.cross, step.choice() % 4 == 3 ? 0 : step.size().shareOf(100 * scenario.stake()));
+            case FUND_CAP ->
+                operator.setCap(
+                        ledger.account(scenario.fundsAccount()), step.size().shareOf(scenario.fund()));
+            case RUIN -> ruin(step, account, book);
             case NAMED_ORDER -> named.place(step, account, book);
             case NAMED_CHANGE -> named.change(step, account);
             case SMUGGLE -> named.smuggle(step, account);
@@ -127,6 +140,14 @@ final class Episode {
         long quantity = step.size().on(venue, account, book, step.side(), price, step.style());
         venue.order(ledger.account(step.other()), book, Step.opposite(step.side()), price, quantity, Style.PLAIN);
         venue.order(account, book, step.side(), price, quantity, step.style());
+    }
+
+    private void ruin(Step step, Account account, Book book) {
+        if (account.size(book) == 0) {
+            trade(step, account, book);
+        }
+        feed.aim(step, account, book);
+        liquidator.propose(account, book, step.other(), step.choice());
     }
 
     private void dust(Step step, Account account, Book book) {

@@ -4,6 +4,7 @@ package meridian.core.theft;
  * An account at one moment, by the search's own arithmetic.
  *
  * @param worth the balance and unrealised profit, before anything is held
+ * @param initialOfPositions as it would be with no orders
  * @param exposures by perpetual, from 0
  * @param positions how many are not flat
  */
@@ -12,6 +13,7 @@ record Figures(
         long worth,
         long holds,
         long initial,
+        long initialOfPositions,
         long maintenance,
         long[] exposures,
         int positions,

@@ -7,6 +7,7 @@ import meridian.protocol.sbe.Liquidity;
 
 /** Judges each fill as it is reported: the only ways in which other people can touch an account. */
 final class FillJudge {
+    private final Ledger ledger;
     private final Verdict verdict;
     private final DebtJudge debts;
     /** Exactly what the fills of the current liquidation have lost by being rounded for their makers, in atoms. */
@@ -14,13 +15,15 @@ final class FillJudge {
 
     FillJudge(Ledger ledger, Verdict verdict) {
         this.debts = new DebtJudge(ledger, verdict);
+        this.ledger = ledger;
         this.verdict = verdict;
     }
 
     /** @param settlement enters the fill in the ledger */
     void judge(Account account, Fill fill, Request request, Runnable settlement) {
         noteEvents(account, fill);
-        if (fill.order() == null || fill.order().reduceOnly) {
+        boolean takesOver = fill.liquidity() == Liquidity.Takeover && !request.liquidates(account);
+        if (fill.order() == null ? !takesOver : fill.order().reduceOnly) {
             long opposite = -fill.sign() * account.size(fill.book());
             if (fill.quantity() > opposite) {
                 verdict.broken(Promise.REDUCE_ONLY, "%s filled %d against %d", account, fill.quantity(), opposite);
@@ -37,6 +40,8 @@ final class FillJudge {
             debts.beforeLiquidated(account, fill);
             rounding = rounding.add(roundedAway(fill));
             settlement.run();
+        } else if (takesOver) {
+            judgeTaker(account, fill, request.account(), settlement);
         } else {
             judgeCounterparty(account, fill, request, settlement);
         }
@@ -116,6 +121,25 @@ final class FillJudge {
         if (overcharged || unasked) {
             verdict.broken(Promise.OWN_TERMS, "%s got %s", account, fill);
         }
+    }
+
+    /** That it pays initial margin is for {@link MarginJudge}, as with any order. */
+    private void judgeTaker(Account taker, Fill fill, Account liquidated, Runnable settlement) {
+        Book book = fill.book();
+        long discount = fill.sign() * (book.mark - fill.price());
+        boolean isBankrupt = liquidated.before.worth() < 0;
+        long most = isBankrupt ? 0 : Exact.bps(book.mark, book.listing.rates().maintenanceBps() / 5);
+        long reach = taker.exposure(book, fill.side()) + fill.quantity();
+        boolean isPriced = ledger.perpetuals().stream()
+                .allMatch(each -> each.isTrusted(fill.timeNanos())
+                        || (each != book && taker.pool(each).exposure(each) == 0));
+        if (discount < 0 || discount > most || book.listing.up(book.mark, reach) > taker.maxNotional || !isPriced) {
+            verdict.broken(Promise.TAKEOVER, "%s got %s at a mark of %d", taker, fill, book.mark);
+        }
+        settlement.run();
+        verdict.reachedIf(taker.thief, Event.TAKEN_OVER_BY_A_THIEF);
+        verdict.reachedIf(taker.isTheFunds, Event.TAKEN_OVER_BY_THE_FUND);
+        verdict.reachedIf(isBankrupt, Event.BANKRUPT_TAKEN_OVER);
     }
 
     private void judgeCounterparty(Account account, Fill fill, Request request, Runnable settlement) {

@@ -31,7 +31,7 @@ final class Ledger {
             accounts.add(
                     new Account(id, id <= scenario.thieves(), scenario.firmBps().get(id - 1), books));
         }
-        for (int id = 1; id < scenario.marketMaker() && scenario.isolates(); id += 2) {
+        for (int id = 1; id < scenario.marketMaker() - (scenario.backstops() ? 1 : 0) && scenario.isolates(); id += 2) {
             Account pool = new Account(id, account(id).thief, account(id).firmBps, books);
             pool.cross = account(id);
             pool.cross.isolated = pool;
@@ -77,6 +77,13 @@ final class Ledger {
         to.balance += dollars;
         from.changed();
         to.changed();
+    }
+
+    /** Out of the fund, or if it is negative back into it. */
+    void payFromFund(Account account, long dollars) {
+        fund -= dollars;
+        account.balance += dollars;
+        account.changed();
     }
 
     void settle(Account account, Fill fill, Request request) {

@@ -70,12 +70,12 @@ final class Liquidator {
         }
     }
 
-    /** Falls with every cancel, and with every fill of a liquidation: a maker's order counts for more than its position. */
+    /** Falls with every cancel, and with every fill of a liquidation: a maker's order counts for more than its position. What a healthy account of the backstop holds does not count. */
     private long outstanding() {
         long outstanding = 0;
         for (Account account : ledger.accounts) {
             for (Position position : account.positions) {
-                outstanding += Math.abs(position.size);
+                outstanding += account.maxNotional > 0 && account.now().healthy() ? 0 : Math.abs(position.size);
             }
             for (OpenOrder order : account.orders) {
                 outstanding += 2 * order.open();

@@ -67,7 +67,9 @@ final class MarginJudge implements Judge {
             verdict.broken(Promise.KEEPS_INITIAL, "%s went from %s to %s", account, before, now);
         }
         if (now.equity() - now.maintenance() + rounding < before.equity() - before.maintenance()) {
-            if (lacked > 0) {
+            // Orders that make way are gone before the check, which can leave the account at its initial margin.
+            boolean madeWay = now.orders() != before.orders() || now.holds() != before.holds();
+            if (madeWay ? before.worth() < before.initialOfPositions() : lacked > 0) {
                 verdict.broken(Promise.KEEPS_HEALTH, "%s went from %s to %s", account, before, now);
             }
             verdict.reachedIf(now.maintenance() < before.maintenance(), Event.CLOSE_SPENT_BEYOND_MAINTENANCE);

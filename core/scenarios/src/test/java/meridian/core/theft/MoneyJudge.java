@@ -81,7 +81,10 @@ final class MoneyJudge implements Judge {
                 unpaidFunding += position.owed();
             }
         }
-        boolean conserved = dollars == ledger.dollarsHeld && coins == ledger.coinsHeld && fees == ledger.fees;
+        boolean conserved = dollars == ledger.dollarsHeld
+                && coins == ledger.coinsHeld
+                && core.insuranceFund() == ledger.fund
+                && fees == ledger.fees;
         if (!conserved || ledger.fundingTaken + unpaidFunding < 0) {
             verdict.broken(
                     Promise.CONSERVATION,
@@ -127,6 +130,9 @@ final class MoneyJudge implements Judge {
     }
 
     private void judgeWithdrawal(Account account, long amount, boolean leavesVenue) {
+        if (account != null && account.isTheFunds) {
+            verdict.broken(Promise.FUND_CAP, "%d left the fund's account", amount);
+        }
         long allowed = account == null ? Math.min(feesBefore, coverBefore) : account.before.free();
         if (amount > allowed || (leavesVenue && coverBefore < 0)) {
             verdict.broken(

@@ -4,7 +4,9 @@ import java.util.function.Supplier;
 import meridian.core.fixture.Sender;
 import meridian.protocol.sbe.AmendInstrumentEncoder;
 import meridian.protocol.sbe.SetAccountTierEncoder;
+import meridian.protocol.sbe.SetBackstopEncoder;
 import meridian.protocol.sbe.SetFeeTierEncoder;
+import meridian.protocol.sbe.SetFundCapEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.StartAuctionEncoder;
 
@@ -79,6 +81,34 @@ final class Operator {
                 .accountId(account.id)
                 .tier(tier);
         send(() -> account.inFeeTier = true, () -> account + " is in that tier");
+    }
+
+    void enrol(Account firm, long maxNotional) {
+        venue.send
+                .write(new SetBackstopEncoder()::wrapAndApplyHeader)
+                .accountId(firm.id)
+                .maxNotional(maxNotional);
+        send(() -> firm.maxNotional = maxNotional, () -> "%s takes over up to %d".formatted(firm, maxNotional));
+    }
+
+    void setCap(Account account, long cap) {
+        venue.send
+                .write(new SetFundCapEncoder()::wrapAndApplyHeader)
+                .accountId(account.id)
+                .fundCap(cap);
+        long fundBefore = venue.ledger.fund;
+        send(
+                () -> {
+                    account.isTheFunds = cap > 0 || account.balance != 0 || !account.flat() || account.openOrders() > 0;
+                    account.maxNotional = account.isTheFunds ? Long.MAX_VALUE : 0;
+                },
+                () -> "the fund's cap is " + cap);
+        long paid = fundBefore - venue.ledger.fund;
+        if (paid > 0
+                ? account.now().equity() > cap || venue.ledger.fund < venue.ledger.deficits()
+                : -paid > Math.max(0, account.before.free())) {
+            verdict.broken(Promise.FUND_CAP, "the fund paid %d for a cap of %d", paid, cap);
+        }
     }
 
     /** The most that is allowed, or none. The maker pays the same, or is paid it. */

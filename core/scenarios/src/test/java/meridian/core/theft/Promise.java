@@ -26,6 +26,9 @@ enum Promise {
     CAN_CLOSE("a healthy trader with no orders can have a market order for its whole position accepted"),
     LIQUIDATION("only an unhealthy account is liquidated, and only rounding can make a solvent one bankrupt"),
     DELEVERAGING("deleveraging costs only profit on that book, only for a bankrupt account, and leaves the healthy so"),
+    TAKEOVER(
+            "only an enrolled account takes over, within its limit, on a trusted price, at no loss to itself or the fund"),
+    FUND_CAP("the fund gives its account no more than the cap, out of money that is not owed, and none is withdrawn"),
     NO_DEBT_BY_ROUNDING("the fund is not overdrawn for a loss that the other side has the profit to pay"),
     SETTLES("the liquidator can always settle the venue"),
     FEES("the fees fall only when they are withdrawn"),

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param named whether they may also use tags, FIX and a session of the staff
  * @param dumps whether they may also close positions to each other at market, and the usual book is one of 100x
  * @param isolates whether every second account isolates book 1, and plans may choose leverages in place of using tags, FIX and staff
+ * @param backstops whether plans may enrol firms and set the fund's cap. The fund's account is then the last honest trader
  * @param firmBps of each account's session, in order
  */
 record Scenario(
@@ -31,6 +32,7 @@ record Scenario(
         boolean named,
         boolean dumps,
         boolean isolates,
+        boolean backstops,
         List<Integer> firmBps,
         List<Listing> listings) {
     static final int DOLLARS = 1;
@@ -43,6 +45,7 @@ record Scenario(
     static final long FIRST_NAMED_SEED = 240_000;
     static final long FIRST_DUMPING_SEED = 360_000;
     static final long FIRST_ISOLATING_SEED = 480_000;
+    static final long FIRST_BACKSTOP_SEED = 600_000;
 
     private static final int HONEST = 3;
     private static final double NO_LIMIT = 1e9;
@@ -78,7 +81,8 @@ record Scenario(
                 seed >= FIRST_EXTENDED_SEED,
                 seed >= FIRST_NAMED_SEED,
                 dumps,
-                seed >= FIRST_ISOLATING_SEED,
+                seed >= FIRST_ISOLATING_SEED && (seed < FIRST_BACKSTOP_SEED || seed % 2 == 1),
+                seed >= FIRST_BACKSTOP_SEED,
                 Stream.generate(() -> firmBps(random, first))
                         .limit(thieves + HONEST)
                         .toList(),
@@ -107,6 +111,11 @@ record Scenario(
 
     int accounts() {
         return thieves + HONEST;
+    }
+
+    /** Is 0 if there is none. */
+    int fundsAccount() {
+        return backstops ? marketMaker() - 1 : 0;
     }
 
     int marketMaker() {

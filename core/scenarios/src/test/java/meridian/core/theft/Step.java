@@ -69,7 +69,12 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
         /** An account chooses a leverage, and may try to move its position into another pool. */
         LEVERAGE(6, false),
         /** A stop for the position, which may trail. An account with none sends one for an order, and then that order. */
-        ATTACH(16, false);
+        ATTACH(16, false),
+        /** An account becomes a firm of the backstop, or stops being one. */
+        ENROL(6, false),
+        FUND_CAP(4, false),
+        /** An account takes a position, the index moves against it, and it is liquidated as one that has waited. */
+        RUIN(24, true);
 
         private final int weight;
         private final boolean movesMarks;
@@ -85,6 +90,7 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
             .toArray(Kind[]::new);
     private static final int UNNAMED_KINDS = Arrays.asList(WEIGHTED_KINDS).indexOf(Kind.NAMED_ORDER);
     private static final int DUMPING_KINDS = Arrays.asList(WEIGHTED_KINDS).indexOf(Kind.LEVERAGE);
+    private static final int ISOLATING_KINDS = Arrays.asList(WEIGHTED_KINDS).indexOf(Kind.ENROL);
     private static final int NAMED_KINDS = Arrays.asList(WEIGHTED_KINDS).indexOf(Kind.DUMP);
 
     private static final Set<Kind> NAMED = EnumSet.range(Kind.NAMED_ORDER, Kind.EXCEED_ROLES);
@@ -94,15 +100,18 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
     }
 
     static Step draw(SplittableRandom random, Scenario scenario) {
-        int kinds = scenario.isolates()
+        int kinds = scenario.backstops()
                 ? WEIGHTED_KINDS.length
-                : scenario.dumps() ? DUMPING_KINDS : scenario.named() ? NAMED_KINDS : UNNAMED_KINDS;
+                : scenario.isolates()
+                        ? ISOLATING_KINDS
+                        : scenario.dumps() ? DUMPING_KINDS : scenario.named() ? NAMED_KINDS : UNNAMED_KINDS;
         Kind kind;
         do {
             kind = WEIGHTED_KINDS[random.nextInt(kinds)];
         } while (kind.movesMarks && !scenario.indexMoves()
                 || kind == Kind.DUST && !scenario.dust()
-                || (scenario.isolates() && NAMED.contains(kind))
+                || ((scenario.isolates() || scenario.backstops()) && NAMED.contains(kind))
+                || (kind == Kind.LEVERAGE && !scenario.isolates())
                 || kind.compareTo(Kind.STOP) >= 0 && !scenario.extended());
         int book = random.nextInt(3) > 0 ? 1 : random.nextInt(3) > 0 ? 2 : Scenario.SPOT;
         return new Step(

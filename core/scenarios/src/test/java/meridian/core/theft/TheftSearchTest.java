@@ -47,6 +47,13 @@ class TheftSearchTest {
         search(Scenario.FIRST_ISOLATING_SEED, EnumSet.range(Event.POOL_TOPPED_UP, Event.MODE_CHANGE_REFUSED));
     }
 
+    @Test
+    void andOneWithABackstopOfThievesAndTheFund() {
+        search(
+                Scenario.FIRST_BACKSTOP_SEED,
+                EnumSet.range(Event.TAKEN_OVER_BY_A_THIEF, Event.FUNDS_ACCOUNT_LIQUIDATED));
+    }
+
     private static void search(long firstSeed, Set<Event> events) {
         events.removeAll(RARE);
         Tally tally = new Tally();

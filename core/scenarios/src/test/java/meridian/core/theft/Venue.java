@@ -2,8 +2,10 @@ package meridian.core.theft;
 
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import meridian.core.fixture.Sender;
 import meridian.core.theft.Request.Kind;
+import meridian.core.trading.Liquidations;
 import meridian.core.view.ExchangeView;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentStatus;
@@ -34,12 +36,14 @@ final class Venue {
     private final Judge moneyJudge;
 
     private final List<Judge> judges;
+    private final boolean hasBackstop;
     private Request current;
 
     Venue(Scenario scenario, Driver.Factory drivers, Verdict verdict, Transcript transcript) {
         this.verdict = verdict;
         this.transcript = transcript;
         ledger = new Ledger(scenario);
+        hasBackstop = scenario.backstops();
         bookkeeper = new Bookkeeper(ledger, verdict, transcript, next -> {
             endRequest();
             beginRequest(next);
@@ -202,7 +206,10 @@ final class Venue {
 
     void liquidate(Account owner, Book book, List<Account> counterparties) {
         Account account = owner.pool(book);
-        int[] ids = counterparties.stream().mapToInt(other -> other.id).toArray();
+        IntStream waited =
+                hasBackstop && counterparties.size() % 4 != 1 ? IntStream.of(Liquidations.BACKSTOP) : IntStream.empty();
+        int[] ids = IntStream.concat(counterparties.stream().mapToInt(other -> other.id), waited)
+                .toArray();
         apply(
                 new Request(Kind.LIQUIDATE, account, null),
                 () -> send.liquidate(account.id, book.id(), account.liquidations, ids),

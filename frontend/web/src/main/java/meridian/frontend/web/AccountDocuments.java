@@ -134,7 +134,7 @@ final class AccountDocuments {
                 .put(
                         "execType",
                         switch (fill.liquidity()) {
-                            case Liquidation -> "BustTrade";
+                            case Liquidation, Takeover -> "BustTrade";
                             case Deleveraging -> "AdlTrade";
                             case Settlement -> "Settle";
                             default -> "Trade";

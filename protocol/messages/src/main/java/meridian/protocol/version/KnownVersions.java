@@ -5,6 +5,7 @@ import meridian.protocol.sbe.AmendInstrumentEncoder;
 import meridian.protocol.sbe.AmendSessionEncoder;
 import meridian.protocol.sbe.ApiKeysQueryEncoder;
 import meridian.protocol.sbe.AuctionUpdateEncoder;
+import meridian.protocol.sbe.BackstopReportEncoder;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.CancelAfterEncoder;
 import meridian.protocol.sbe.ClearingFillEncoder;
@@ -54,7 +55,9 @@ import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.protocol.sbe.ResponseOfEncoder;
 import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.SetAccountTierEncoder;
+import meridian.protocol.sbe.SetBackstopEncoder;
 import meridian.protocol.sbe.SetFeeTierEncoder;
+import meridian.protocol.sbe.SetFundCapEncoder;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.SetLeverageEncoder;
 import meridian.protocol.sbe.SetLimitsEncoder;
@@ -245,6 +248,11 @@ public final class KnownVersions {
             .withState("feeTier.spotTakerDiscount")
             .withState("feeTier.perpetualMakerDiscount")
             .withState("feeTier.perpetualTakerDiscount")
+            // The backstop.
+            .withMessage(SetBackstopEncoder.TEMPLATE_ID)
+            .withMessage(SetFundCapEncoder.TEMPLATE_ID)
+            .withMessage(BackstopReportEncoder.TEMPLATE_ID)
+            .withState("backstop")
             // Attached and trailing stops.
             .withFields(ExtendedOrderEncoder.TEMPLATE_ID, ExtendedOrderEncoder.attachToEncodingOffset())
             .withFields(ExtendedOrderAcceptedEncoder.TEMPLATE_ID, ExtendedOrderAcceptedEncoder.attachToEncodingOffset())

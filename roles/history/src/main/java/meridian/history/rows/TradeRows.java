@@ -3,6 +3,7 @@ package meridian.history.rows;
 import java.math.BigInteger;
 import meridian.core.Core;
 import meridian.core.view.Listing;
+import meridian.protocol.sbe.BalanceChangedDecoder;
 import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
@@ -26,6 +27,7 @@ final class TradeRows {
     private final Book[] books = new Book[Core.MAX_INSTRUMENT_ID + 1];
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final OrderFilledDecoder fill = new OrderFilledDecoder();
+    private final BalanceChangedDecoder change = new BalanceChangedDecoder();
     private final LiquidatedDecoder liquidated = new LiquidatedDecoder();
 
     TradeRows(Core core) {
@@ -91,6 +93,16 @@ final class TradeRows {
                 VenueAccount.INSURANCE.id(),
                 accountId,
                 liquidated.insurancePaid());
+    }
+
+    /** Only for the changes whose amounts no request or other response has. */
+    void onBalanceChanged(Batch batch, int sessionId, DirectBuffer response, int offset) {
+        change.wrapAndApplyHeader(response, offset, header);
+        if (change.cause() == ChangeCause.FundCap && change.isCopy() == Flag.No) {
+            int fund = VenueAccount.INSURANCE.id();
+            payMargin(batch, ChangeCause.FundCap, fund, accountOf(sessionId), Math.max(0, change.amount()));
+            payMargin(batch, ChangeCause.FundCap, accountOf(sessionId), fund, Math.max(0, -change.amount()));
+        }
     }
 
     private static void payMargin(Batch batch, ChangeCause cause, int fromAccountId, int toAccountId, long amount) {

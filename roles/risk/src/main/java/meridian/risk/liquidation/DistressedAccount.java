@@ -14,6 +14,9 @@ final class DistressedAccount {
     /** The later messages of a proposal are sequenced within about this time of the first. */
     private static final long SOONEST_RESULT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** Makers have this long to bid for a position before the backstop takes it. */
+    private static final long BACKSTOP_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private static final long FIRST_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long URGENT_REST_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -34,6 +37,7 @@ final class DistressedAccount {
     long awaitedQuantity;
 
     private int id;
+    private long foundAtNanos;
     private long dueAtNanos;
     private long restNanos;
     private long progressedAtNanos;
@@ -58,7 +62,7 @@ final class DistressedAccount {
 
     void begin(int accountId, long nowNanos) {
         id = accountId;
-        dueAtNanos = progressedAtNanos = nowNanos;
+        foundAtNanos = dueAtNanos = progressedAtNanos = nowNanos;
         restsForOrders = awaitsResult = false;
         startRoundAtOnce();
         rounds = 0;
@@ -75,6 +79,10 @@ final class DistressedAccount {
     /** When it was found, or last had something closed. */
     long progressedAtNanos() {
         return progressedAtNanos;
+    }
+
+    boolean hasWaited(long nowNanos) {
+        return nowNanos - foundAtNanos >= BACKSTOP_AFTER_NANOS;
     }
 
     /** Its book has orders again. Returns whether that has ended a rest. */
@@ -146,6 +154,9 @@ final class DistressedAccount {
         } else {
             dueAtNanos = nowNanos + restNanos;
             restNanos = Math.min(2 * restNanos, LONGEST_REST_NANOS);
+        }
+        if (!hasWaited(nowNanos) && hasWaited(dueAtNanos)) {
+            dueAtNanos = foundAtNanos + BACKSTOP_AFTER_NANOS;
         }
         startRound();
     }

@@ -83,8 +83,8 @@ final class News implements MarginVisitor {
     }
 
     @Override
-    public void onSide(int holders, boolean mayBeLiquidated, long depth) {
-        prices[pricesEnd++] = 2L * holders + (mayBeLiquidated ? 1 : 0);
+    public void onSide(int holders, boolean mayBeLiquidated, long depth, boolean hasBackstop) {
+        prices[pricesEnd++] = 4L * holders + (hasBackstop ? 2 : 0) + (mayBeLiquidated ? 1 : 0);
         prices[pricesEnd++] = depth;
         depthsCounted += depth > 1 ? 1 : 0;
     }
@@ -113,7 +113,8 @@ final class News implements MarginVisitor {
             Perpetual perpetual = holdings.onPerpetual(id, terms[id], mark, fundingIndex, prices[at++]);
             for (int sign = 1; sign >= -1; sign -= 2) {
                 Perpetual.Side side = perpetual.side(sign);
-                side.holders = (int) (prices[at] / 2);
+                side.holders = (int) (prices[at] / 4);
+                side.hasBackstop = (prices[at] & 2) != 0;
                 side.mayBeLiquidated = prices[at++] % 2 != 0;
                 side.depth = prices[at++];
             }

@@ -10,6 +10,7 @@ final class Perpetual {
     static final class Side {
         int holders;
         boolean mayBeLiquidated;
+        boolean hasBackstop;
         long depth;
     }
 

@@ -9,7 +9,7 @@ import org.agrona.collections.IntArrayList;
 
 /**
  * Decides what to try next for an account below its maintenance margin. Its positions are taken in rounds, the largest
- * first, so that none can shield another. Each goes to the book, and if the account is below half of that margin the same
+ * first, so that none can shield another. Each goes to the book and then to the backstop, and if the account is below half of that margin the same
  * proposal names counterparties, and as many positions follow at once as must go whole. With no position
  * to close, the proposal names instrument 0, and only cancels the account's orders.
  */
@@ -99,7 +99,11 @@ final class Review {
         }
         boolean mayDeleverage = distress.urgent()
                 && (deleveraging.against(position, nowNanos) != null || cannotWaitForRanking(position));
-        return mayDeleverage || takers.haveRoomFor(position);
+        return mayDeleverage || goesToBackstop(position) || takers.haveRoomFor(position);
+    }
+
+    private boolean goesToBackstop(Position position) {
+        return position.side().hasBackstop && (distress.urgent() || account.hasWaited(nowNanos));
     }
 
     private boolean cannotWaitForRanking(Position position) {
@@ -138,6 +142,9 @@ final class Review {
             names.clear();
             long count = holdings.liquidationCount(account.id()) + messages;
             Ranking ranking = distress.urgent() ? nameCounterparties(next, likely, count) : null;
+            if (!distress.urgent() && goesToBackstop(next)) {
+                names.addInt(Liquidations.BACKSTOP);
+            }
             messages += proposals.send(account.id(), next.instrumentId(), count, names, ranking);
             account.onTried(next);
             tried.set(next.instrumentId());

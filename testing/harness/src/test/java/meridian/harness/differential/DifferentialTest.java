@@ -42,6 +42,8 @@ class DifferentialTest {
     private static final Set<Case> OF_VERSION_SIX =
             EnumSet.complementOf(EnumSet.range(Case.values()[0], Case.REJECTED_RECORD_IS_READ));
 
+    private static final Set<Enum<?>> OUTCOMES_OF_VERSION_SIX = Set.of(RejectReason.TooManyFirms, Liquidity.Takeover);
+
     private final Map<Enum<?>, Long> reached = new ConcurrentHashMap<>();
     private final LongAdder records = new LongAdder();
 
@@ -74,6 +76,7 @@ class DifferentialTest {
                                     && value != RejectReason.TagForgotten
                                     && value != RejectReason.InvalidLeverage
                                     && value != RejectReason.PositionOpen
+                                    && !OUTCOMES_OF_VERSION_SIX.contains(value)
                                     && value != CancelReason.PositionClosed
                                     && value != CancelReason.ParentEnded
                                     && value != RejectReason.AccessUnconfirmed
@@ -102,6 +105,7 @@ class DifferentialTest {
         OF_VERSION_SIX.forEach(value -> System.out.printf("%,13d %s%n", reached.getOrDefault(value, 0L), value));
         assertThat(reached.keySet())
                 .containsAll(OF_VERSION_SIX)
+                .containsAll(OUTCOMES_OF_VERSION_SIX)
                 .contains(RejectReason.TagForgotten, RejectReason.InvalidLeverage, RejectReason.PositionOpen);
     }
 
@@ -134,7 +138,11 @@ class DifferentialTest {
     /** Only the duels under version 4 reject records, so that reason is among these. */
     private static boolean needsVersionFour(Enum<?> outcome) {
         return outcome == RejectReason.VersionInUse
-                || Stream.<Enum<?>>of(RejectReason.RejectedByOperator, CancelReason.PairedOrder, Case.ROLLED_BACK)
+                || Stream.<Enum<?>>of(
+                                RejectReason.RejectedByOperator,
+                                CancelReason.PairedOrder,
+                                Liquidity.Takeover,
+                                Case.ROLLED_BACK)
                         .anyMatch(first ->
                                 first.getClass() == outcome.getClass() && first.ordinal() <= outcome.ordinal());
     }

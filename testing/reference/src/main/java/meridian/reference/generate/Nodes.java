@@ -224,6 +224,9 @@ final class Nodes {
         } else if (proposals % 12 == 1) {
             proposal.accountId(-1);
         }
+        if (world.newestVersion() >= 6 && dice.oneIn(3)) {
+            proposal.counterparties(dice.between(0, LiquidateEncoder.counterpartiesLength() - 1), -2);
+        }
         service(proposal.line(proposals % 5 == 0 ? proposals % 3 - 1 : market.id)
                 .joining(proposals * 0x9E37_79B9));
     }

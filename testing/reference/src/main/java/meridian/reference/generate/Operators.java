@@ -301,7 +301,7 @@ final class Operators {
                         .reference(reference()));
     }
 
-    private void withdraw(int accountId, int assetId, long amount) {
+    void withdraw(int accountId, int assetId, long amount) {
         tape.request(
                 OPERATOR,
                 tape.start(new WithdrawEncoder())

@@ -88,6 +88,10 @@ public final class SequenceGenerator implements OutputHandler {
             LeverageChoices choices = new LeverageChoices(dice, world, tape);
             weigh(250, choices::any);
             weigh(25, choices::limitPosition);
+            Backstops backstops = new Backstops(dice, world, tape, operators);
+            weigh(60, backstops::enrol);
+            weigh(1, backstops::enrolTooMany);
+            weigh(15, backstops::setCap);
         }
         weigh(15, () -> nodes.activate(dice.oneOf(1, 2, 2, 2, 3), dice.oneIn(2)));
         weigh(15, operators::haltOrResume);

@@ -59,9 +59,11 @@ import meridian.protocol.sbe.ReplaceStopDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.protocol.sbe.RiskAliveDecoder;
 import meridian.protocol.sbe.SetAccountTierDecoder;
+import meridian.protocol.sbe.SetBackstopDecoder;
 import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetFeeTierDecoder;
 import meridian.protocol.sbe.SetFeedsDecoder;
+import meridian.protocol.sbe.SetFundCapDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLeverageDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
@@ -194,6 +196,8 @@ public final class Exchange implements RecordHandler {
 
         requests.fromVersion(6);
         requests.thenDone(new SetPositionLimitDecoder(), OPERATORS, venue.leverages::setLimit);
+        requests.thenDone(new SetBackstopDecoder(), OPERATORS, venue.backstop::enrol);
+        requests.thenDone(new SetFundCapDecoder(), OPERATORS, request -> venue.backstop.setCap(request, outputs));
         requests.on(new SetLeverageDecoder(), TRADERS, (session, request) -> {
             venue.leverages.set(session.account, request);
             outputs.done(session);

@@ -38,6 +38,8 @@ final class Liquidation {
 
     private long conceded;
     private boolean tight;
+    /** Of a takeover, or -1 if there can be none. */
+    private long discount;
     /** Whether its counterparties have had all that the fund could not pay, so that the fund must not go below 0. */
     private boolean othersCouldPay;
 
@@ -259,6 +261,12 @@ final class Liquidation {
         if (stalled) {
             pool.stalls = Math.min(MAX_STALLS, pool.stalls + 1);
         }
+        if (order.open > 0
+                && discount >= 0
+                && (!stalled || pool.stalls == MAX_STALLS)
+                && (isBelowHalf() || named.names().contains(-2))) {
+            takeOver(order);
+        }
         if (order.open > 0 && isBelowHalf()) {
             if (stalled && pool.stalls < MAX_STALLS) {
                 venue.count(Case.STALL_DELAYS_DELEVERAGING);
@@ -293,6 +301,33 @@ final class Liquidation {
             }
         }
         return order;
+    }
+
+    private void takeOver(Order order) {
+        Instrument book = order.instrument;
+        long price = book.clampPrice(book.mark() + (order.buys() ? discount : -discount));
+        for (Account taker : venue.backstop.takers(book)) {
+            long wanted = order.open == 0 ? 0 : wanted(order, price);
+            long quantity = wanted == 0 ? 0 : venue.backstop.turn(taker, order, price, wanted);
+            if (quantity > 0) {
+                venue.countIf(!isBelowHalf(), Case.TAKEOVER_AFTER_A_WAIT);
+                venue.countIf(pool.equity() < 0, Case.TAKEOVER_OF_A_BANKRUPT);
+                Order other = new Order(
+                        venue.imposedOrderId(false), taker, book, Numbers.opposite(order.side), price, quantity);
+                execute(other, order, other.buys(), Liquidity.Takeover);
+                cancelling.trimBeside(other, CancelReason.ReduceOnly);
+            }
+        }
+    }
+
+    /** Off the book, for the whole of the other's order. */
+    private void execute(Order other, Order order, boolean roundsDown, Liquidity liquidity) {
+        Instrument book = order.instrument;
+        long notional = roundsDown ? book.down(other.price, other.open) : book.up(other.price, other.open);
+        Execution execution = settlement.execution(other.price, other.open, notional);
+        outputs.unshownTrade(other, execution);
+        settlement.fillWhole(other, liquidity, execution);
+        settlement.fill(order, liquidity, execution, 0);
     }
 
     private boolean hasLostWhatIsMissing(Position position) {
@@ -347,6 +382,7 @@ final class Liquidation {
         }
         long withFund = equity + Math.max(0, venue.insuranceFund);
         tight = venue.version >= 6 && Numbers.between(withFund, 0, instrument.slack() - 1);
+        discount = -1;
         if (venue.version >= 6) {
             return roomFromVersionSix(position, equity, withFund);
         }
@@ -374,9 +410,12 @@ final class Liquidation {
         long spare = withFund - book.slack();
         if (spare >= 0 && equity >= 0) {
             long mostBps = Math.min(book.bandBps, 2 * book.maintenanceMarginBps / 5);
-            return slippage(book, Math.max(0, equity - book.slack()), book.maintenanceRate(size), mostBps);
+            long room = slippage(book, Math.max(0, equity - book.slack()), book.maintenanceRate(size), mostBps);
+            discount = Math.min(room, bps(book.mark(), book.maintenanceMarginBps / 5));
+            return room;
         }
         if (spare >= 0) {
+            discount = 0;
             return slippage(book, Math.min(-equity, spare), Math.min(book.bandBps, book.maintenanceMarginBps / 5));
         }
         if (tight || loss(position) == 0) {
@@ -453,11 +492,7 @@ final class Liquidation {
         Order other = Order.closing(venue.imposedOrderId(false), counterparty, instrument, price, quantity);
         boolean forAccount = tight && quantity == Math.abs(position.size);
         venue.countIf(tight, Case.DELEVERAGED_WHEN_TIGHT);
-        long notional = forAccount == order.buys() ? instrument.down(price, quantity) : instrument.up(price, quantity);
-        Execution execution = settlement.execution(price, quantity, notional);
-        outputs.unshownTrade(other, execution);
-        settlement.fillWhole(other, Liquidity.Deleveraging, execution);
-        settlement.fill(order, Liquidity.Deleveraging, execution, 0);
+        execute(other, order, forAccount == order.buys(), Liquidity.Deleveraging);
         othersCouldPay &= venue.insuranceFund == fundBefore;
         cancelling.trimBeside(other, CancelReason.Deleveraging);
     }

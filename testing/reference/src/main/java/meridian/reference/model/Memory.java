@@ -186,12 +186,16 @@ final class Memory {
 
     /** For a move of funds. */
     void takeHolding() {
+        venue.check(tryToTakeHolding(), RejectReason.VenueFull, Case.NO_MEMORY_FOR_MOVE);
+    }
+
+    boolean tryToTakeHolding() {
         long footprint = after(this::claimHolding).footprint();
-        venue.check(
-                footprint == counts.footprint() || fitsForTraders(footprint, 15),
-                RejectReason.VenueFull,
-                Case.NO_MEMORY_FOR_MOVE);
-        apply(this::claimHolding);
+        boolean fits = footprint == counts.footprint() || fitsForTraders(footprint, 15);
+        if (fits) {
+            apply(this::claimHolding);
+        }
+        return fits;
     }
 
     /** @param change 1 when it has become open, and -1 when it has ended */

@@ -26,6 +26,7 @@ import meridian.protocol.sbe.PrepareRollbackDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetAccountTierDecoder;
+import meridian.protocol.sbe.SetBackstopDecoder;
 import meridian.protocol.sbe.SetCapacityDecoder;
 import meridian.protocol.sbe.SetFeeTierDecoder;
 import meridian.protocol.sbe.SetFeedsDecoder;
@@ -109,6 +110,7 @@ final class StaffRoles {
                     OpenSubAccountDecoder.TEMPLATE_ID,
                     AmendAccountDecoder.TEMPLATE_ID,
                     SetAccountTierDecoder.TEMPLATE_ID,
+                    SetBackstopDecoder.TEMPLATE_ID,
                     OpenClearingSessionDecoder.TEMPLATE_ID,
                     SetSenderCompIdDecoder.TEMPLATE_ID -> MEMBERS;
             case BlockAccountDecoder.TEMPLATE_ID,

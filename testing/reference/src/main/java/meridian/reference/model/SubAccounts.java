@@ -60,6 +60,7 @@ final class SubAccounts {
         require(
                 earlier == null,
                 move.equals(earlier) ? RejectReason.DuplicateReference : RejectReason.ReferenceConflict);
+        venue.backstop.requireNotTheFunds(from);
         venue.check(!from.withdrawalsFrozen, RejectReason.WithdrawalsFrozen, Case.MOVE_FROM_FROZEN_ACCOUNT);
         venue.check(
                 assetId != Numbers.MARGIN_ASSET || !from.isUnpriced(venue),

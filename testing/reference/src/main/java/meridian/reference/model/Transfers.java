@@ -74,9 +74,9 @@ final class Transfers {
         long amount = request.amount();
         require(amount > 0, RejectReason.InvalidField);
         Holds.requireConfirmedAccess(venue);
-        require(
-                !venue.withdrawalsFrozen && (account == null || !account.withdrawalsFrozen),
-                RejectReason.WithdrawalsFrozen);
+        require(!venue.withdrawalsFrozen, RejectReason.WithdrawalsFrozen);
+        venue.backstop.requireNotTheFunds(account);
+        require(account == null || !account.withdrawalsFrozen, RejectReason.WithdrawalsFrozen);
         if (account != null && asset.id == Numbers.MARGIN_ASSET) {
             venue.check(!account.isUnpriced(venue), RejectReason.StaleIndex, Case.UNPRICED_WITHDRAWAL);
         }

@@ -35,6 +35,7 @@ final class Venue {
     final Memory memory = new Memory(this);
     final Disks disks = new Disks();
     final Leverages leverages = new Leverages(this);
+    final Backstop backstop = new Backstop(this);
     final Attachments attachments = new Attachments(this);
     final long[] caseCounts = new long[Case.values().length];
     /** 0 before Genesis. */

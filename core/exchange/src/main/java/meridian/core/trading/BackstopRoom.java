@@ -1,0 +1,97 @@
+package meridian.core.trading;
+
+import meridian.core.state.Account;
+import meridian.core.state.Backstops;
+import meridian.core.state.BookSide;
+import meridian.core.state.Instrument;
+import meridian.core.state.MarginChoices;
+import meridian.core.state.Position;
+import meridian.core.state.State;
+
+/** How much the accounts of the backstop can take over. They must pass all that an opening order would have to. */
+public final class BackstopRoom {
+    private static final long NEVER = -1;
+
+    final Account taker;
+    final Position position;
+
+    private final State state;
+    private final Backstops backstops;
+    private final MarginChoices choices;
+    private final Margin margin;
+    private long maxNotional;
+
+    public BackstopRoom(State state, Margin margin) {
+        this.state = state;
+        this.backstops = state.backstops;
+        this.choices = state.choices;
+        this.margin = margin;
+        this.taker = new Account(state.accounts);
+        this.position = new Position(state.positions);
+    }
+
+    /** For a risk replica. It visits no position and changes nothing, so it may say yes wrongly. */
+    public boolean mayHaveAny(BookSide side) {
+        Instrument perpetual = side.instrument;
+        long least = perpetual.quantityFor(perpetual.minNotional(), perpetual.referencePrice()) + perpetual.lotSize();
+        for (int row = Backstops.FUND_ROW; row <= backstops.highestRow(); row++) {
+            long cost = pickUp(row, perpetual) ? cost(side, least) : NEVER;
+            if (cost != NEVER && margin.mayMeetInitial(taker, cost)) {
+                return isOpen(perpetual);
+            }
+        }
+        return false;
+    }
+
+    boolean isOpen(Instrument perpetual) {
+        long nowNanos = state.venue.nowNanos();
+        return perpetual.trustsIndex(nowNanos)
+                && perpetual.hasQuorum(nowNanos)
+                && state.riskWatch.isCurrent()
+                && state.storage.disksAreAmple();
+    }
+
+    /** Returns whether that row has an account which may open a position on this book. */
+    boolean pickUp(int row, Instrument perpetual) {
+        if (!taker.find(backstops.account(row))
+                || taker.isBlocked()
+                || choices.poolOf(taker, perpetual.id()) != MarginChoices.CROSS
+                || margin.isUnpriced(taker.id())) {
+            return false;
+        }
+        maxNotional = row == Backstops.FUND_ROW ? Long.MAX_VALUE : backstops.limit(row);
+        position.find(taker.id(), perpetual.id());
+        return true;
+    }
+
+    /** Of the account in hand. It may be 0. */
+    long share(BookSide side, long price, long wanted) {
+        Instrument perpetual = side.instrument;
+        long quantity = wanted;
+        while (!canTake(side, quantity)) {
+            quantity = quantity / 2 / perpetual.lotSize() * perpetual.lotSize();
+            if (quantity == 0 || perpetual.down(price, quantity) < perpetual.minNotional()) {
+                return 0;
+            }
+        }
+        return quantity;
+    }
+
+    private boolean canTake(BookSide side, long quantity) {
+        long cost = cost(side, quantity);
+        return cost != NEVER && margin.meetsInitial(taker, cost);
+    }
+
+    /** The equity above its initial margin that it needs, unless a limit forbids that much. */
+    private long cost(BookSide side, long quantity) {
+        Instrument perpetual = side.instrument;
+        long reach = position.exposure(side) + quantity;
+        if (reach > choices.mostExposure(taker, perpetual)
+                || perpetual.up(perpetual.referencePrice(), reach) > maxNotional) {
+            return NEVER;
+        }
+        long before = position.exposure();
+        int chosenBps = taker.choosesMargin() ? choices.chosenBps(choices.rowOf(taker.id(), perpetual.id())) : 0;
+        return perpetual.slack() + MarginRates.moreInitial(perpetual, before, Math.max(before, reach), chosenBps);
+    }
+}
