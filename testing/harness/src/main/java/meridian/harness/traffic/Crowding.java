@@ -15,11 +15,12 @@ final class Crowding {
 
     private final Market market;
     private final Share share;
-    private final int instrumentId;
+    private final int instruments;
     private final int bookLevels;
     private final int stopsPerTrader;
     private final Int2IntCounterMap stopsOfTrader = new Int2IntCounterMap(0);
     private Crowd.Kind kind;
+    private int instrumentId;
     private long left;
     private double triggerFactor;
     private long trigger;
@@ -28,7 +29,7 @@ final class Crowding {
     Crowding(Workload workload, Share share) {
         this.market = new Market(workload);
         this.share = share;
-        instrumentId = workload.instruments();
+        instruments = workload.instruments();
         bookLevels = workload.bookLevels();
         stopsPerTrader = STOPS_PER_ACCOUNT / (market.placeInAccount(workload.sessions() - 1) + 1);
     }
@@ -36,6 +37,7 @@ final class Crowding {
     /** @param crowd null for a phase without one */
     void gather(Crowd crowd) {
         kind = crowd == null ? null : crowd.kind();
+        instrumentId = crowd == null ? 0 : crowd.instrumentId(instruments);
         left = crowd == null ? 0 : share.size(Math.toIntExact(crowd.orders()));
         triggerFactor = crowd == null ? 0 : 1 - crowd.triggerPct() / 100;
         trigger = 0;
