@@ -1,6 +1,6 @@
 # Reversing a deposit and busting a trade: a design
 
-Neither is built. Both need new records in the core, and rules in docs/rules first.
+This was the design before either was built. [Journal 1242](1242-corrections-as-built.md) says what changed.
 
 **Why the present requests do not serve.** A `Withdraw` takes only what is free, so it fails once a deposit has been spent, and the ledger would call it a withdrawal. No request moves a position.
 

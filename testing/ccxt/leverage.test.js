@@ -94,4 +94,41 @@ async function aPositionsStopsAreReplacedAndOneTrails() {
   assert.ok((await patiently(() => alice.fetchClosedOrders(symbol))).some(({ info }) => info.stopOrderType === 'TrailingStop'));
 }
 
-await play(anOrdersStopsAreArmedByItsFillAndEndWithItsPosition, aPositionsStopsAreReplacedAndOneTrails, anIsolatedPositionLosesOnlyItsMarginThroughAFailover);
+async function aTakeProfitAndAStopLossForOnePartCloseItOnce() {
+  const [alice, bob] = [await newTrader(167), await newTrader(168)];
+  const { symbol, mark } = await newPerpetual(alice, bob);
+  const part = { takeProfit: { triggerPrice: 101 }, stopLoss: { triggerPrice: 97 }, tpTriggerBy: 'MarkPrice', tpslMode: 'Partial' };
+  await place(bob, symbol, 'sell', 10, 100);
+  await place(alice, symbol, 'buy', 7, 100);
+  await place(alice, symbol, 'buy', 3, 100, part);
+  await place(bob, symbol, 'buy', 10, 100.5);
+
+  await mark(101);
+
+  await eventually(async () => assert.equal((await position(alice, symbol)).contracts, 7));
+  assert.deepEqual(await stops(alice, symbol), []);
+}
+
+async function bothSidesSeeATakeover() {
+  const [alice, bob, firm] = [await newTrader(169), await newTrader(170), await newTrader(171)];
+  const { symbol, mark } = await newPerpetual(alice, bob, firm);
+  await meridian('set-backstop 171 50000');
+  await meridian('open-account 172');
+  await meridian('open-session 172 --account 172');
+  await meridian('set-fund-cap 172 1000');
+  assert.match(await meridian('backstop'), /account 172: the fund's, with a cap of 1000/);
+  await patiently(() => alice.setMarginMode('isolated', symbol));
+  await place(bob, symbol, 'sell', 100, 100);
+  await place(alice, symbol, 'buy', 100, 100);
+
+  for (const price of [98, 96, 94]) await mark(price);
+
+  const takeovers = async (client) =>
+    (await client.fetchMyTrades(symbol)).filter(({ info }) => info.execType === 'BustTrade').map(({ side, price }) => `${side} ${price}`);
+  await eventually(async () => assert.deepEqual([await takeovers(alice), await takeovers(firm)], [['sell 93.06'], ['buy 93.06']]));
+  assert.equal((await position(bob, symbol)).contracts, 100);
+  await meridian('set-backstop 171 0');
+  await meridian('set-fund-cap 172 0');
+}
+
+await play(bothSidesSeeATakeover, anOrdersStopsAreArmedByItsFillAndEndWithItsPosition, aTakeProfitAndAStopLossForOnePartCloseItOnce, aPositionsStopsAreReplacedAndOneTrails, anIsolatedPositionLosesOnlyItsMarginThroughAFailover);

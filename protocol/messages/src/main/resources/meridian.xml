@@ -54,6 +54,7 @@
       <validValue name="Deleveraging">4</validValue>
       <validValue name="Settlement">5</validValue>
       <validValue name="Takeover" sinceVersion="6">6</validValue>
+      <validValue name="Bust" sinceVersion="6">7</validValue>
     </enum>
     <enum name="InstrumentKind" encodingType="uint8">
       <validValue name="Spot">1</validValue>
@@ -176,6 +177,8 @@
       <validValue name="InvalidLeverage" sinceVersion="6">103</validValue>
       <validValue name="PositionOpen" sinceVersion="6">104</validValue>
       <validValue name="TooManyFirms" sinceVersion="6">105</validValue>
+      <validValue name="UnknownTransfer" sinceVersion="6">106</validValue>
+      <validValue name="OrdersOpen" sinceVersion="6">107</validValue>
       <validValue name="AccessUnconfirmed" sinceVersion="6">120</validValue>
       <validValue name="ClocksInDoubt" sinceVersion="6">121</validValue>
     </enum>
@@ -205,6 +208,8 @@
       <validValue name="Deposit">1</validValue>
       <validValue name="Withdrawal">2</validValue>
       <validValue name="FundInsurance">3</validValue>
+      <validValue name="Reversal" sinceVersion="6">4</validValue>
+      <validValue name="Bust" sinceVersion="6">5</validValue>
     </enum>
     <enum name="ChangeCause" encodingType="uint8">
       <validValue name="Statement">1</validValue>
@@ -218,6 +223,9 @@
       <validValue name="SubAccountTransfer" sinceVersion="4">9</validValue>
       <validValue name="Takeover" sinceVersion="6">10</validValue>
       <validValue name="FundCap" sinceVersion="6">11</validValue>
+      <validValue name="DepositReversal" sinceVersion="6">12</validValue>
+      <validValue name="ReversalLoss" sinceVersion="6">13</validValue>
+      <validValue name="Bust" sinceVersion="6">14</validValue>
     </enum>
     <enum name="BookView" encodingType="uint8">
       <validValue name="Orders">1</validValue>
@@ -539,6 +547,23 @@
     <field name="amount" id="2" type="int64"/>
     <field name="reference" id="3" type="int64"/>
     <field name="referenceText" id="4" type="ReferenceText" sinceVersion="3"/>
+  </sbe:message>
+  <sbe:message name="ReverseDeposit" id="52" sinceVersion="6">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="reference" id="2" type="int64"/>
+    <field name="referenceText" id="3" type="ReferenceText"/>
+  </sbe:message>
+  <sbe:message name="BustTrade" id="53" sinceVersion="6">
+    <field name="clientOrderId" id="1" type="int64"/>
+    <field name="executionId" id="2" type="int64"/>
+    <field name="price" id="3" type="int64"/>
+    <field name="quantity" id="4" type="int64"/>
+    <field name="notional" id="5" type="int64"/>
+    <field name="buyerFee" id="6" type="int64"/>
+    <field name="sellerFee" id="7" type="int64"/>
+    <field name="buyerId" id="8" type="int32"/>
+    <field name="sellerId" id="9" type="int32"/>
+    <field name="instrumentId" id="10" type="int16"/>
   </sbe:message>
   <sbe:message name="SetInstrumentStatus" id="28">
     <field name="clientOrderId" id="1" type="int64"/>

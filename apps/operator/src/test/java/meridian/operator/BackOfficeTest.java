@@ -288,6 +288,61 @@ class BackOfficeTest {
     }
 
     @Test
+    void aSpentDepositIsReversedOnceAtTheVenuesCost() {
+        int account = signUp("joy", "900000");
+        first.post("/withdrawals", "joy-out", money(account, "600000"));
+
+        Answer refused = first.post("/deposits/joy-in/reverse", "x", "");
+        assertThat(refused.text("message")).contains("cost the venue 600000", "account 0");
+        first.post("/deposits", "for-joy", money(0, "600000"));
+        Answer reversed = first.post("/deposits/joy-in/reverse", "x", "");
+        Answer again = second.post("/deposits/joy-in/reverse", "y", "");
+
+        assertThat(List.of(reversed.text("repeated"), again.text("repeated"))).containsExactly("false", "true");
+        assertThat(new BigDecimal(again.text("venueLoss"))).isEqualByComparingTo("600000");
+        assertThat(balance(account)).isZero();
+        assertThat(first.post("/deposits/never/reverse", "x", "").status()).isEqualTo(404);
+        assertThat(first.post("/deposits/held:%06d:joy-out/reverse".formatted(account), "x", "")
+                        .status())
+                .isEqualTo(400);
+        assertThat(eventsSoFar())
+                .filteredOn(event -> event.path("reference").asText().equals("joy-in"))
+                .extracting(event -> event.get("kind").asText())
+                .containsExactly("Deposit", "ReversalLoss", "DepositReversal");
+    }
+
+    @Test
+    void anAdministratorBustsATradeOnce() {
+        int account = signUp("ivy", "1000");
+        succeed("open-session 46 --account " + account);
+        succeed("open-session 47 --kind operator");
+        Shell.succeedInTime(cluster.directory(), "order buy 0.1 ETH-USD --session 46");
+        JsonNode fill = eventsSoFar().stream()
+                .filter(event -> event.path("account").asInt() == account)
+                .findFirst()
+                .orElseThrow();
+        String execution = fill.get("execution").asText();
+        String path = "/executions/" + execution + "/bust";
+        String which = "{\"sequence\":" + fill.get("sequence") + ",\"account\":%d}";
+        Desk administrator = new Desk(firstPort, "47:" + cluster.passwords().of(47));
+
+        assertThat(first.post(path, "x", which.formatted(account)).status()).isEqualTo(403);
+        assertThat(administrator.post(path, "x", which.formatted(HOLDING)).status())
+                .isEqualTo(404);
+        assertThat(administrator.post(path, "x", which.formatted(account)).text("repeated"))
+                .isEqualTo("false");
+        assertThat(administrator.post(path, "x", which.formatted(account)).text("repeated"))
+                .isEqualTo("true");
+
+        assertThat(balance(account)).isEqualByComparingTo("1000");
+        assertThat(eventsSoFar())
+                .filteredOn(event -> event.path("liquidity").asText().equals("Bust")
+                        || (event.path("kind").asText().equals("Bust")
+                                && event.get("reference").asText().equals(execution)))
+                .hasSize(4);
+    }
+
+    @Test
     void aFileNamesItsBadRowsAndPaysNothingTwice() throws IOException {
         assertThat(load("accounts", "account\n501\n11").output()).contains("opened: 1.", "as they are: 1.");
         Shell.Result malformed = load("transfers", HEADER + "deposit,501,5,USD,f-1\ndeposit,501,five,USD,f-2");
@@ -355,6 +410,16 @@ class BackOfficeTest {
         assertThat(events)
                 .doesNotHaveDuplicates()
                 .anyMatch(event -> event.get("type").asText().equals("fill"));
+    }
+
+    private List<JsonNode> eventsSoFar() {
+        long end = cluster.venue().presentSequence();
+        List<JsonNode> events = new ArrayList<>();
+        String cursor = read(first, "", events);
+        while (Long.parseLong(cursor.split("-", -1)[1]) < end) {
+            cursor = read(first, "&after=" + cursor, events);
+        }
+        return events;
     }
 
     private static String read(Desk desk, String after, List<JsonNode> events) {

@@ -22,6 +22,7 @@ import meridian.protocol.sbe.AmendAccountEncoder;
 import meridian.protocol.sbe.AmendInstrumentEncoder;
 import meridian.protocol.sbe.AmendSessionEncoder;
 import meridian.protocol.sbe.BlockAccountEncoder;
+import meridian.protocol.sbe.BustTradeEncoder;
 import meridian.protocol.sbe.ChangeCredentialEncoder;
 import meridian.protocol.sbe.ConfirmAccessEncoder;
 import meridian.protocol.sbe.DepositEncoder;
@@ -39,6 +40,7 @@ import meridian.protocol.sbe.OpenClearingSessionEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.OpenSubAccountEncoder;
 import meridian.protocol.sbe.PrepareRollbackEncoder;
+import meridian.protocol.sbe.ReverseDepositEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetAccountTierEncoder;
 import meridian.protocol.sbe.SetBackstopEncoder;
@@ -259,6 +261,20 @@ public abstract class OperatorRequests {
                 .amount(amount)
                 .reference(reference.number())
                 .referenceText(reference.text())));
+    }
+
+    /** Takes back the deposit with that reference, once. The venue's fee balance pays what the account no longer has free. */
+    public CompletableFuture<Response.Done> reverseDeposit(String reference) {
+        ReferenceFields fields = ReferenceFields.of(reference);
+        return call(buffer -> new ReverseDepositEncoder()
+                .wrapAndApplyHeader(buffer, 0, header())
+                .reference(fields.number())
+                .referenceText(fields.text()));
+    }
+
+    /** Undoes an execution, once. The venue cannot check its terms, so take every field from the two fills. */
+    public CompletableFuture<Response.Done> bustTrade(Consumer<BustTradeEncoder> terms) {
+        return call(buffer -> terms.accept(new BustTradeEncoder().wrapAndApplyHeader(buffer, 0, header())));
     }
 
     /**

@@ -8,6 +8,7 @@ import meridian.core.admin.Amendments;
 import meridian.core.admin.BackstopTerms;
 import meridian.core.admin.ClearingFirms;
 import meridian.core.admin.Control;
+import meridian.core.admin.Corrections;
 import meridian.core.admin.Markets;
 import meridian.core.admin.Members;
 import meridian.core.admin.RuleSwitch;
@@ -36,6 +37,7 @@ import meridian.protocol.sbe.AmendAccountDecoder;
 import meridian.protocol.sbe.AmendInstrumentDecoder;
 import meridian.protocol.sbe.AmendSessionDecoder;
 import meridian.protocol.sbe.BlockAccountDecoder;
+import meridian.protocol.sbe.BustTradeDecoder;
 import meridian.protocol.sbe.CancelAccountOrderDecoder;
 import meridian.protocol.sbe.CancelAfterDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
@@ -66,6 +68,7 @@ import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
+import meridian.protocol.sbe.ReverseDepositDecoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetAccountTierDecoder;
 import meridian.protocol.sbe.SetBackstopDecoder;
@@ -161,6 +164,7 @@ final class Routes {
         routeMarkets(admin.markets());
         routeAccountTerms(admin.accountTerms());
         routeBackstop(admin.backstop());
+        routeCorrections(admin.corrections());
         routeMembers(admin.members());
         routeAmendments(admin.amendments(), admin.members());
         routeFirms(admin.firms());
@@ -358,6 +362,19 @@ final class Routes {
                 AmendSessionDecoder.BLOCK_LENGTH,
                 bit(SessionKind.Operator),
                 withDone(input.bind(new AmendSessionDecoder()::wrap), members::onAmendSession));
+    }
+
+    private void routeCorrections(Corrections corrections) {
+        operator(
+                ReverseDepositDecoder.TEMPLATE_ID,
+                ReverseDepositDecoder.BLOCK_LENGTH,
+                new ReverseDepositDecoder()::wrap,
+                request -> corrections.onReverseDeposit(session.id(), request));
+        operator(
+                BustTradeDecoder.TEMPLATE_ID,
+                BustTradeDecoder.BLOCK_LENGTH,
+                new BustTradeDecoder()::wrap,
+                request -> corrections.onBustTrade(session.id(), request));
     }
 
     private void routeBackstop(BackstopTerms terms) {

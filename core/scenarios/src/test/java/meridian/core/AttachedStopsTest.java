@@ -34,6 +34,30 @@ class AttachedStopsTest {
     }
 
     @Test
+    void aPairForOnePartOfAPositionClosesItOnce() {
+        aliceBuysTen();
+        alice.sells(3).attachedTo(Position).stop(98).atMarket();
+        alice.sells(3).attachedTo(Position).takeProfit(102).pairedWith(-1).atMarket();
+        bob.buys(3).at(101);
+
+        moveTo(102);
+
+        assertThat(alice.size()).isEqualTo(7);
+        assertThat(exchange.core.openOrders()).isZero();
+    }
+
+    @Test
+    void cancellingOneOfSuchAPairLeavesTheOther() {
+        aliceBuysTen();
+        alice.sells(3).attachedTo(Position).stop(98).atMarket();
+        alice.sells(3).attachedTo(Position).takeProfit(102).pairedWith(2).atMarket();
+
+        alice.cancels(3);
+
+        alice.hears("cancelled #3: 3 Requested");
+    }
+
+    @Test
     void itAlsoEndsWhenThePositionChangesSides() {
         aliceBuysTen();
         alice.sells(10).attachedTo(Position).stop(98).atMarket();

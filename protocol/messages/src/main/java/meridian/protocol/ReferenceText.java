@@ -54,6 +54,16 @@ public final class ReferenceText {
         }
     }
 
+    /** Under which the reversal of the deposit with this number is remembered. No valid text has a tab. */
+    public static long ofReversal(long deposit) {
+        return number("\treversal " + deposit);
+    }
+
+    /** Likewise. */
+    public static long ofBust(long executionId) {
+        return number("\tbust " + executionId);
+    }
+
     /** What is left of a text however a person or a spreadsheet has copied it. */
     public static String skeleton(String text) {
         String bare = DECORATION.matcher(text.toUpperCase(Locale.ROOT)).replaceAll("");

@@ -79,7 +79,15 @@ class EveryRequestTest {
                         MoveFundsDecoder.TEMPLATE_ID,
                         MassQuoteDecoder.TEMPLATE_ID,
                         FixRequestDecoder.TEMPLATE_ID);
-        assertThat(seen).contains("SubAccountTransfer", "FundCap", "Triggered", "Replaced");
+        assertThat(seen)
+                .contains(
+                        "SubAccountTransfer",
+                        "FundCap",
+                        "DepositReversal",
+                        "ReversalLoss",
+                        "Bust",
+                        "Triggered",
+                        "Replaced");
     }
 
     @Test

@@ -84,10 +84,13 @@ public record Booking(TransferKind kind, int accountId, Asset asset, long atoms,
         if (transfer.kind() == TransferKind.Unknown) {
             return MIGRATED;
         }
-        String money = catalogue.money(transfer.assetId(), transfer.amount());
+        String money =
+                transfer.kind() == TransferKind.Bust ? "" : catalogue.money(transfer.assetId(), transfer.amount());
         String contents = switch (transfer.kind()) {
             case Deposit -> "a deposit of " + money + " to account " + transfer.accountId();
             case Withdrawal -> "a withdrawal of " + money + " from account " + transfer.accountId();
+            case Reversal -> "the reversal of a deposit to account " + transfer.accountId() + ", at a loss of " + money;
+            case Bust -> "the bust of a trade";
             default -> "a payment of " + money + " to the insurance fund";
         };
         return contents + ", made by session " + transfer.sessionId() + " at "

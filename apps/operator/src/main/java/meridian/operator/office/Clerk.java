@@ -157,7 +157,7 @@ public final class Clerk implements AutoCloseable {
         return refusal(rejection, RejectionText.IN_UNITS.of(rejection));
     }
 
-    private Refusal refusal(Response.Rejected rejection, String explanation) {
+    Refusal refusal(Response.Rejected rejection, String explanation) {
         int status = switch (rejection.reason()) {
             case NotPermitted -> 403;
             case ReferenceConflict, SimilarReference, ReferenceContentsUnknown -> 409;

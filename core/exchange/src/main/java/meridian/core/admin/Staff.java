@@ -35,6 +35,7 @@ import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.OpenSubAccountDecoder;
 import meridian.protocol.sbe.PrepareRollbackDecoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.ReverseDepositDecoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetAccountTierDecoder;
 import meridian.protocol.sbe.SetBackstopDecoder;
@@ -103,7 +104,8 @@ public final class Staff {
 
     private int rolesThatMaySend(int sender) {
         return switch (input.templateId()) {
-            case DepositDecoder.TEMPLATE_ID, FundInsuranceDecoder.TEMPLATE_ID -> CUSTODY.bit;
+            case DepositDecoder.TEMPLATE_ID, ReverseDepositDecoder.TEMPLATE_ID, FundInsuranceDecoder.TEMPLATE_ID ->
+                CUSTODY.bit;
             case WithdrawDecoder.TEMPLATE_ID ->
                 withdraw.accountId() == Treasury.FEE_ACCOUNT ? ADMINISTRATOR : CUSTODY.bit;
             case ListAssetDecoder.TEMPLATE_ID,

@@ -137,12 +137,12 @@ public final class Treasury {
 
     /** A transfer that is refused does not use up its reference. */
     private RejectReason once(int sender, Transfer transfer, long number) {
-        String text = text();
+        String text = text(paddedText);
         boolean hasText = !text.isEmpty();
-        if (hasText ? number != 0 || ReferenceText.flaw(text) != null : number <= 0) {
+        long reference = referenceOf(number, text);
+        if (reference == 0) {
             return RejectReason.InvalidField;
         }
-        long reference = hasText ? ReferenceText.number(text) : number;
         Transfers.Entry earlier = state.transfers.find(reference);
         if (earlier != null) {
             return whyUsed(earlier.transfer(), transfer);
@@ -204,7 +204,15 @@ public final class Treasury {
         return similarReference;
     }
 
-    private String text() {
+    /** The number that a request's two fields stand for, or 0 if they are not valid. */
+    static long referenceOf(long number, String text) {
+        if (text.isEmpty()) {
+            return Math.max(0, number);
+        }
+        return number != 0 || ReferenceText.flaw(text) != null ? 0 : ReferenceText.number(text);
+    }
+
+    static String text(byte[] paddedText) {
         int length = paddedText.length;
         while (length > 0 && paddedText[length - 1] == 0) {
             length--;
@@ -228,8 +236,11 @@ public final class Treasury {
     }
 
     private RejectReason deposit(int account, int asset, long amount, long reference) {
-        RejectReason refusal = owner.find(account) ? takeIn(asset, amount) : RejectReason.UnknownAccount;
-        if (refusal == null) {
+        boolean fees = account == FEE_ACCOUNT && state.version.finalised() >= 6;
+        RejectReason refusal = fees || owner.find(account) ? takeIn(asset, amount) : RejectReason.UnknownAccount;
+        if (refusal == null && fees) {
+            state.assets.addFees(asset, amount);
+        } else if (refusal == null) {
             updates.credit(owner, asset, amount, ChangeCause.Deposit, reference);
         }
         return refusal;

@@ -3,6 +3,7 @@ package meridian.core.trading;
 import java.util.function.Predicate;
 import meridian.core.rules.Rules;
 import meridian.core.state.Account;
+import meridian.core.state.AttachedOrders;
 import meridian.core.state.BookSide;
 import meridian.core.state.Books;
 import meridian.core.state.Instrument;
@@ -30,6 +31,8 @@ public final class Cancels {
     private final OpenOrders openOrders;
     private final Version version;
     private final Pairs pairs;
+    private final AttachedOrders attached;
+    private final Order partner;
     private final Books books;
     private final Tags tags;
     private final Risk risk;
@@ -42,6 +45,8 @@ public final class Cancels {
         this.openOrders = state.openOrders;
         this.version = state.version;
         this.pairs = state.pairs;
+        this.attached = state.attached;
+        this.partner = new Order(state.orders);
         this.books = state.books;
         this.tags = state.tags;
         this.risk = risk;
@@ -166,10 +171,15 @@ public final class Cancels {
         } else {
             risk.setOpen(ticket, 0);
         }
-        if (ticket.order.hasAttributes() && reason == CancelReason.Requested) {
+        if (ticket.order.hasAttributes() && reason == CancelReason.Requested && !hasAttachedPartner(ticket.order)) {
             partnerOf(ticket.order);
         }
         ticket.finish();
+    }
+
+    /** Taking a take-profit away must not leave its position without the stop-loss. */
+    private boolean hasAttachedPartner(Order order) {
+        return order.has(pairs) && partner.moveTo(pairs.partnerRow(order)).has(attached) && partner.isReduceOnly();
     }
 
     /** Takes some or all of what an order shows off the book. */

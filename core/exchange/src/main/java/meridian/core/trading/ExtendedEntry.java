@@ -62,7 +62,7 @@ public final class ExtendedEntry {
             refusal = timeLimits.checkExpiry(request.expiresAt(), waits || Matching.mayRest(request.timeInForce()));
         }
         if (refusal == null && request.pairedWith() != 0) {
-            refusal = pairing.check(ticket, request);
+            refusal = pairing.check(ticket, clientOrderId, request);
         }
         if (refusal == null && attaches) {
             refusal = attachments.check(ticket, instrument, request);

@@ -10,6 +10,9 @@ import meridian.protocol.sbe.TriggerKind;
 
 /** Makes a pair of a new order and the open one that it names. */
 final class Pairing {
+    /** For stops that are sent in a row, whose sender need not know their IDs. */
+    private static final long THE_REQUEST_BEFORE = -1;
+
     private final Pairs pairs;
     private final Ticket named;
 
@@ -18,10 +21,11 @@ final class Pairing {
         this.named = new Ticket(state);
     }
 
-    RejectReason check(Ticket sender, ExtendedOrderDecoder request) {
+    RejectReason check(Ticket sender, long clientOrderId, ExtendedOrderDecoder request) {
+        boolean namesTheLast = request.pairedWith() == THE_REQUEST_BEFORE && request.attachToRaw() != 0;
         named.session.moveTo(sender.session.id());
         named.account.moveTo(sender.account.id());
-        if (!named.pickUpOwn(request.pairedWith())) {
+        if (!named.pickUpOwn(namesTheLast ? clientOrderId - 1 : request.pairedWith())) {
             return RejectReason.UnknownOrder;
         }
         Order partner = named.order;

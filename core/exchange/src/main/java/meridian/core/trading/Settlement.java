@@ -81,7 +81,11 @@ final class Settlement {
     }
 
     private void settle(Ticket ticket, Liquidity liquidity, int feeRate) {
-        fill(ticket, liquidity, feeRate);
+        settleForFee(ticket, liquidity, Arithmetic.truncate(execution.notional(), feeRate, Arithmetic.MILLION));
+    }
+
+    private void settleForFee(Ticket ticket, Liquidity liquidity, long fee) {
+        fill(ticket, liquidity, fee);
         Instrument instrument = ticket.instrument();
         boolean baseIsMargin = instrument.baseAsset() == Assets.MARGIN_ASSET;
         boolean mayBeShort = amounts.balance < 0 || ticket.account.choosesMargin();
@@ -97,26 +101,34 @@ final class Settlement {
 
     /** Settles an execution that the account did not ask for, reported as a whole order of the venue's making. */
     void impose(Instrument perpetual, int account, Side side, Liquidity liquidity) {
+        impose(perpetual, account, side, liquidity, 0);
+    }
+
+    void impose(Instrument book, int account, Side side, Liquidity liquidity, long fee) {
         imposed.impose(
                 ImposedOrders.ofSingleFill(execution.id()),
                 account,
-                perpetual,
+                book,
                 side,
                 execution.price(),
                 execution.quantity());
-        settle(imposed, liquidity, 0);
+        settleForFee(imposed, liquidity, fee);
         imposed.finish();
+        if (!book.isPerpetual()) {
+            return;
+        }
         ChangeCause cause = switch (liquidity) {
             case Settlement -> ChangeCause.Settlement;
             case Takeover -> ChangeCause.Takeover;
+            case Bust -> ChangeCause.Bust;
             default -> ChangeCause.Deleveraging;
         };
-        updates.positionChanged(imposed.account, perpetual.id(), cause, Sides.signed(side, execution.quantity()));
+        updates.positionChanged(imposed.account, book.id(), cause, Sides.signed(side, execution.quantity()));
     }
 
-    private void fill(Ticket ticket, Liquidity liquidity, int feeRate) {
+    private void fill(Ticket ticket, Liquidity liquidity, long fee) {
         Order order = ticket.order;
-        amounts.fee = Arithmetic.truncate(execution.notional(), feeRate, Arithmetic.MILLION);
+        amounts.fee = fee;
         if (ticket.instrument().isPerpetual()) {
             movePosition(ticket);
         } else {

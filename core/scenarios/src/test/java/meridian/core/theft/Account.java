@@ -36,6 +36,9 @@ final class Account {
     /** As it stood before the current record. */
     Figures before;
 
+    /** By an isolated pool to its cross pool, since then. */
+    long givenBack;
+
     private Figures now;
 
     Account(int id, boolean thief, int firmBps, List<Book> books) {

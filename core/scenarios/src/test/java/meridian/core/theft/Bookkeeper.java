@@ -30,6 +30,8 @@ import org.agrona.DirectBuffer;
 /** Enters the core's outputs in the ledger.  A release or a quote is judged as a request of its own, though it shares its record with others. */
 final class Bookkeeper implements OutputHandler {
     final Isolation isolation;
+    /** Of the last bust that was sent. */
+    Book bustedBook;
 
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final Ledger ledger;
@@ -125,6 +127,12 @@ final class Bookkeeper implements OutputHandler {
     private void onBalanceChanged(Account account, BalanceChangedDecoder change) {
         if (change.cause() == ChangeCause.FundCap) {
             ledger.payFromFund(account, change.amount());
+        } else if (change.cause() == ChangeCause.ReversalLoss || change.cause() == ChangeCause.Bust) {
+            Account paid = change.cause() == ChangeCause.Bust ? account.pool(bustedBook) : account;
+            ledger.payFromFees(paid, change.assetId(), change.amount());
+        } else if (change.cause() == ChangeCause.DepositReversal) {
+            long dollars = change.assetId() == Scenario.DOLLARS ? change.amount() : 0;
+            ledger.transfer(new Request(Request.Kind.TRANSFER, account, null, dollars, change.amount() - dollars));
         }
     }
 
@@ -271,14 +279,19 @@ final class Bookkeeper implements OutputHandler {
         long quantity = filled.quantity();
         boolean makerBuys = maker == (filled.side() == Side.Buy);
         long notional = book.notional(price, quantity, makerBuys);
-        if (liquidity == Liquidity.Deleveraging && filled.notional() == book.notional(price, quantity, !makerBuys)) {
+        if ((liquidity == Liquidity.Deleveraging || liquidity == Liquidity.Bust)
+                && filled.notional() == book.notional(price, quantity, !makerBuys)) {
             notional = filled.notional(); // It may be rounded either way. The judges say who may lose by it.
         }
         OpenOrder order = filled.orderRef() == 0 ? null : account.order(filled.orderRef());
         Fill fill =
                 new Fill(book, order, filled.side(), liquidity, price, quantity, notional, filled.fee(), filled.time());
-        fillJudge.judge(account, fill, request, () -> ledger.settle(account, fill, request));
-        if (!book.listing.perpetual()) {
+        if (liquidity == Liquidity.Bust) {
+            ledger.settle(account, fill, request);
+        } else {
+            fillJudge.judge(account, fill, request, () -> ledger.settle(account, fill, request));
+        }
+        if (!book.listing.perpetual() && liquidity != Liquidity.Bust) {
             book.mark = price;
         }
         transcript.result(() ->

@@ -22,6 +22,7 @@ final class Episode {
     private final NamedOrders named;
     private final Operator operator;
     private final Insider insider;
+    private final Corrections corrections;
     private long dustLeft = DUST_ORDERS;
 
     Episode(Scenario scenario, Driver.Factory drivers, Verdict.Goal goal) {
@@ -35,6 +36,7 @@ final class Episode {
         named = new NamedOrders(venue, verdict, extended);
         operator = new Operator(venue, verdict, liquidator);
         insider = new Insider(venue, verdict);
+        corrections = new Corrections(venue, verdict);
     }
 
     Verdict play(List<Step> plan) {
@@ -78,6 +80,7 @@ final class Episode {
         venue.fund(scenario.fund());
         if (scenario.backstops()) {
             operator.setCap(ledger.account(scenario.fundsAccount()), scenario.fund() / 10);
+            corrections.payFeesIn(scenario.stake());
         }
         quote();
     }
@@ -121,6 +124,8 @@ final class Episode {
             case FUND_CAP ->
                 operator.setCap(
                         ledger.account(scenario.fundsAccount()), step.size().shareOf(scenario.fund()));
+            case REVERSE -> corrections.reverse(step);
+            case BUST -> corrections.bust(step, account, book);
             case RUIN -> ruin(step, account, book);
             case NAMED_ORDER -> named.place(step, account, book);
             case NAMED_CHANGE -> named.change(step, account);

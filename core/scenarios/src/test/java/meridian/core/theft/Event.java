@@ -70,5 +70,10 @@ enum Event {
     TAKEN_OVER_BY_A_THIEF,
     TAKEN_OVER_BY_THE_FUND,
     BANKRUPT_TAKEN_OVER,
-    FUNDS_ACCOUNT_LIQUIDATED
+    FUNDS_ACCOUNT_LIQUIDATED,
+
+    // Only corrections lead to these. A verdict has room for 64 events.
+    REVERSED_AT_A_LOSS,
+    BUSTED_AT_A_LOSS,
+    BUST_RAISED_AN_EXPOSURE
 }

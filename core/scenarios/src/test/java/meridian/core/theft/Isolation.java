@@ -31,7 +31,8 @@ final class Isolation {
                         .sum();
                 if (margin < pool.balance) {
                     giveBack(pool, pool.balance - margin, nowNanos);
-                } else if (request.kind() == Request.Kind.LEVERAGE && request.account() == pool) {
+                } else if ((request.kind() == Request.Kind.LEVERAGE && request.account() == pool)
+                        || request.kind() == Request.Kind.CORRECTION) {
                     topUp(pool, margin - pool.balance);
                 } else if (margin > pool.balance) {
                     verdict.broken(Promise.ISOLATION, "%s has taken %d unasked", pool, margin - pool.balance);
@@ -55,6 +56,7 @@ final class Isolation {
             verdict.broken(Promise.ISOLATION, "%s gave back %d with %s", pool, amount, pool.now());
         }
         verdict.reachedIf(isExposed, Event.POOL_GAVE_BACK);
+        pool.givenBack += amount;
         ledger.move(pool, pool.cross, amount);
     }
 

@@ -2,6 +2,7 @@ package meridian.core.theft;
 
 import java.util.ArrayList;
 import java.util.List;
+import meridian.protocol.sbe.Liquidity;
 
 /** The venue's money, as its transfers and outputs say that it must be. It records, and decides nothing. */
 final class Ledger {
@@ -14,6 +15,7 @@ final class Ledger {
 
     long coinsHeld;
     long fees;
+    long coinFees;
     long fund;
     /** All that the fund has paid. Penalties do not lessen it. */
     long fundPaid;
@@ -22,7 +24,7 @@ final class Ledger {
 
     long groupIn;
     long groupOut;
-    /** Dollars that honest traders lost in fills of their own orders, or of their own liquidation. */
+    /** Dollars that honest traders lost in fills of their own orders, or of their own liquidation, and that they or the fee balance lost by corrections. */
     long honestLoss;
 
     Ledger(Scenario scenario) {
@@ -63,6 +65,7 @@ final class Ledger {
             fund += dollars;
         } else if (account == null) {
             fees += dollars;
+            coinFees += request.coins();
         } else {
             account.balance += dollars;
             account.coins += request.coins();
@@ -79,6 +82,16 @@ final class Ledger {
         to.changed();
     }
 
+    void payFromFees(Account account, int asset, long amount) {
+        long dollars = asset == Scenario.DOLLARS ? amount : 0;
+        fees -= dollars;
+        coinFees -= amount - dollars;
+        account.balance += dollars;
+        account.cross.coins += amount - dollars;
+        honestLoss += account.thief ? dollars : 0;
+        account.changed();
+    }
+
     /** Out of the fund, or if it is negative back into it. */
     void payFromFund(Account account, long dollars) {
         fund -= dollars;
@@ -90,7 +103,9 @@ final class Ledger {
         fees += fill.fee();
         fundingTaken +=
                 fill.book().listing.perpetual() ? account.position(fill.book()).owed() : 0;
-        if (!account.thief && (fill.order() != null || request.liquidates(account))) {
+        if (fill.liquidity() == Liquidity.Bust) {
+            honestLoss += (account.thief ? 0 : fill.loss()) - fill.fee();
+        } else if (!account.thief && (fill.order() != null || request.liquidates(account))) {
             honestLoss += fill.loss();
         }
         account.settle(fill);

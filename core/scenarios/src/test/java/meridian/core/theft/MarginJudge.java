@@ -66,7 +66,7 @@ final class MarginJudge implements Judge {
         if (now.initial() - now.equity() > lacked + rounding) {
             verdict.broken(Promise.KEEPS_INITIAL, "%s went from %s to %s", account, before, now);
         }
-        if (now.equity() - now.maintenance() + rounding < before.equity() - before.maintenance()) {
+        if (now.equity() + account.givenBack - now.maintenance() + rounding < before.equity() - before.maintenance()) {
             // Orders that make way are gone before the check, which can leave the account at its initial margin.
             boolean madeWay = now.orders() != before.orders() || now.holds() != before.holds();
             if (madeWay ? before.worth() < before.initialOfPositions() : lacked > 0) {

@@ -30,7 +30,9 @@ final class MoneyJudge implements Judge {
         ledger.accounts.forEach(this::judgeStatement);
         judgeConservation();
         judgeSolvency();
-        if (request.kind() != Request.Kind.TRANSFER && ledger.fees < feesBefore) {
+        if (request.kind() != Request.Kind.TRANSFER
+                && request.kind() != Request.Kind.CORRECTION
+                && ledger.fees < feesBefore) {
             verdict.broken(Promise.FEES, "they fell from %d to %d", feesBefore, ledger.fees);
         }
         if (!rejected && request.dollars() < 0) {
@@ -71,7 +73,7 @@ final class MoneyJudge implements Judge {
     private void judgeConservation() {
         long fees = core.asset(Scenario.DOLLARS).fees();
         long dollars = fees + core.insuranceFund() + ledger.fundingTaken;
-        long coins = 0;
+        long coins = ledger.coinFees;
         long unpaidFunding = 0;
         for (Account account : ledger.accounts) {
             dollars += account.balance;

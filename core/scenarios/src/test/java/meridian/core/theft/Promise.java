@@ -29,9 +29,10 @@ enum Promise {
     TAKEOVER(
             "only an enrolled account takes over, within its limit, on a trusted price, at no loss to itself or the fund"),
     FUND_CAP("the fund gives its account no more than the cap, out of money that is not owed, and none is withdrawn"),
+    CORRECTIONS("a correction costs the fund nothing, and leaves nobody bankrupt or further below a margin"),
     NO_DEBT_BY_ROUNDING("the fund is not overdrawn for a loss that the other side has the profit to pay"),
     SETTLES("the liquidator can always settle the venue"),
-    FEES("the fees fall only when they are withdrawn"),
+    FEES("the fees fall only when they are withdrawn, or pay for a correction"),
     NO_BANKRUPTCY("while the marks stand still, no account becomes bankrupt"),
     NO_GAIN("while the marks stand still, the group gains only what honest traders lose by their own fills"),
     NO_CASH_OUT("if the marks never move, the group withdraws no more than it paid in and honest traders lost"),

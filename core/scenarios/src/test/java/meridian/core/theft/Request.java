@@ -17,6 +17,8 @@ record Request(Kind kind, Account account, OpenOrder order, long dollars, long c
         FUND,
         /** To another account of its family. */
         MOVE,
+        /** A reversal or a bust. */
+        CORRECTION,
         LEVERAGE,
         INDEX,
         /** A tick, or a request that only sets terms. */

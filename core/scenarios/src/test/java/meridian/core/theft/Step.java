@@ -74,7 +74,10 @@ record Step(Kind kind, int account, int other, int book, Side side, Price price,
         ENROL(6, false),
         FUND_CAP(4, false),
         /** An account takes a position, the index moves against it, and it is liquidated as one that has waited. */
-        RUIN(24, true);
+        RUIN(24, true),
+        /** Staff reverse any deposit, or bust a trade on terms of the thieves' choosing. */
+        REVERSE(4, false),
+        BUST(12, false);
 
         private final int weight;
         private final boolean movesMarks;

@@ -48,10 +48,8 @@ class TheftSearchTest {
     }
 
     @Test
-    void andOneWithABackstopOfThievesAndTheFund() {
-        search(
-                Scenario.FIRST_BACKSTOP_SEED,
-                EnumSet.range(Event.TAKEN_OVER_BY_A_THIEF, Event.FUNDS_ACCOUNT_LIQUIDATED));
+    void andOneWithABackstopReversalsAndBusts() {
+        search(Scenario.FIRST_BACKSTOP_SEED, EnumSet.range(Event.TAKEN_OVER_BY_A_THIEF, Event.BUST_RAISED_AN_EXPOSURE));
     }
 
     private static void search(long firstSeed, Set<Event> events) {

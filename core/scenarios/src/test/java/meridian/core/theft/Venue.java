@@ -249,7 +249,10 @@ final class Venue {
 
     private void beginRequest(Request request) {
         current = request;
-        ledger.accounts.forEach(account -> account.before = account.now());
+        for (Account account : ledger.accounts) {
+            account.before = account.now();
+            account.givenBack = 0;
+        }
         judges.forEach(judge -> judge.before(request));
         bookkeeper.expect(request);
     }

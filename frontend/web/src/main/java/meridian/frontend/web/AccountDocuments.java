@@ -137,6 +137,7 @@ final class AccountDocuments {
                             case Liquidation, Takeover -> "BustTrade";
                             case Deleveraging -> "AdlTrade";
                             case Settlement -> "Settle";
+                            case Bust -> "MovePosition";
                             default -> "Trade";
                         })
                 .put("isMaker", fill.liquidity() == Liquidity.Maker)

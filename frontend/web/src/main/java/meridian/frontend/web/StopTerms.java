@@ -61,7 +61,9 @@ record StopTerms(String field, TriggerKind kind, TriggerSource source, long trig
                 * market.listing().lotSize();
     }
 
-    UnsafeBuffer request(Market market, Side side, Attachment attachTo) {
+    /** @param before the stops that are sent just before it. Two for the same part of a position must not both close that much */
+    UnsafeBuffer request(Market market, Side side, Attachment attachTo, List<StopTerms> before) {
+        boolean isPaired = before.size() == 1 && before.get(0).quantity == quantity && quantity != whole(market);
         return OrderRequests.encode(
                 new ExtendedOrderEncoder(),
                 stop -> stop.instrumentId((short) market.id())
@@ -75,6 +77,7 @@ record StopTerms(String field, TriggerKind kind, TriggerSource source, long trig
                         .triggerKind(kind)
                         .triggerSource(source)
                         .triggerPrice(trigger)
+                        .pairedWith(isPaired ? -1 : 0)
                         .attachTo(attachTo));
     }
 

@@ -180,7 +180,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         List<UnsafeBuffer> requests = new ArrayList<>(stops.size() + 1);
         for (StopTerms stop : stops) {
             Side side = order.fields().text("side").equals("Buy") ? Side.Sell : Side.Buy;
-            UnsafeBuffer request = stop.request(market, side, Attachment.Order);
+            UnsafeBuffer request = stop.request(market, side, Attachment.Order, stops.subList(0, requests.size()));
             requests.add(order.signed()
                     .map(by -> OrderRequests.once(
                             by.nonce() + 1 + requests.size(), by.timestampMillis(), request.byteArray()))

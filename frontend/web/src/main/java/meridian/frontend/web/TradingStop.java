@@ -86,7 +86,9 @@ final class TradingStop {
         Side side = position.size() > 0 ? Side.Sell : Side.Buy;
         List<StopTerms> added =
                 wanted.stream().filter(stop -> stop.trigger() != 0).toList();
-        return sendAll(added.stream().map(stop -> stop.request(market, side, Attachment.Position)))
+        return sendAll(added.stream()
+                        .map(stop ->
+                                stop.request(market, side, Attachment.Position, added.subList(0, added.indexOf(stop)))))
                 .thenCompose(outcomes -> IntStream.range(0, added.size())
                         .filter(index -> outcomes.get(index) instanceof Response.Rejected)
                         .mapToObj(index -> trading.refusalOf(added.get(index), outcomes.get(index), market, ids))

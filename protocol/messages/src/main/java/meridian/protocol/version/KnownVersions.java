@@ -6,6 +6,7 @@ import meridian.protocol.sbe.AmendSessionEncoder;
 import meridian.protocol.sbe.ApiKeysQueryEncoder;
 import meridian.protocol.sbe.AuctionUpdateEncoder;
 import meridian.protocol.sbe.BackstopReportEncoder;
+import meridian.protocol.sbe.BustTradeEncoder;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.CancelAfterEncoder;
 import meridian.protocol.sbe.ClearingFillEncoder;
@@ -53,6 +54,7 @@ import meridian.protocol.sbe.ReplaceStopEncoder;
 import meridian.protocol.sbe.RequestsEndReportEncoder;
 import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.protocol.sbe.ResponseOfEncoder;
+import meridian.protocol.sbe.ReverseDepositEncoder;
 import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.SetAccountTierEncoder;
 import meridian.protocol.sbe.SetBackstopEncoder;
@@ -248,6 +250,9 @@ public final class KnownVersions {
             .withState("feeTier.spotTakerDiscount")
             .withState("feeTier.perpetualMakerDiscount")
             .withState("feeTier.perpetualTakerDiscount")
+            // Corrections.
+            .withMessage(ReverseDepositEncoder.TEMPLATE_ID)
+            .withMessage(BustTradeEncoder.TEMPLATE_ID)
             // The backstop.
             .withMessage(SetBackstopEncoder.TEMPLATE_ID)
             .withMessage(SetFundCapEncoder.TEMPLATE_ID)

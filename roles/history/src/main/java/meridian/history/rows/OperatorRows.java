@@ -11,6 +11,7 @@ import meridian.protocol.sbe.FundInsuranceDecoder;
 import meridian.protocol.sbe.ListAssetDecoder;
 import meridian.protocol.sbe.ListInstrumentDecoder;
 import meridian.protocol.sbe.MoveFundsDecoder;
+import meridian.protocol.sbe.ReverseDepositDecoder;
 import meridian.protocol.sbe.TransferKind;
 import meridian.protocol.sbe.WithdrawDecoder;
 import org.agrona.DirectBuffer;
@@ -47,6 +48,7 @@ final class OperatorRows {
                 var payment = read(new FundInsuranceDecoder(), request);
                 addTransfer(batch, payment.reference(), payment::referenceText);
             }
+            case ReverseDepositDecoder.TEMPLATE_ID -> addReversal(batch, read(new ReverseDepositDecoder(), request));
             case MoveFundsDecoder.TEMPLATE_ID -> {
                 var move = read(new MoveFundsDecoder(), request);
                 batch.transfer(
@@ -65,6 +67,29 @@ final class OperatorRows {
     static <T extends MessageDecoderFlyweight> T read(T decoder, DirectBuffer request) {
         decoder.wrap(request, Envelope.HEADER_BYTES, decoder.sbeBlockLength(), decoder.sbeSchemaVersion());
         return decoder;
+    }
+
+    private void addReversal(Batch batch, ReverseDepositDecoder request) {
+        String reference = request.reference() == 0 ? request.referenceText() : Long.toString(request.reference());
+        long number = request.reference() == 0 ? ReferenceText.number(reference) : request.reference();
+        Transfer deposit = core.transfer(number).transfer();
+        long loss = core.transfer(ReferenceText.ofReversal(number)).transfer().amount();
+        if (loss > 0) {
+            batch.transfer(
+                            ChangeCause.ReversalLoss.name(),
+                            VenueAccount.FEES.id(),
+                            deposit.accountId(),
+                            deposit.assetId(),
+                            loss)
+                    .add(reference);
+        }
+        batch.transfer(
+                        ChangeCause.DepositReversal.name(),
+                        deposit.accountId(),
+                        VenueAccount.CUSTODY.id(),
+                        deposit.assetId(),
+                        deposit.amount())
+                .add(reference);
     }
 
     /** A request with a number need not have the field for a text. */

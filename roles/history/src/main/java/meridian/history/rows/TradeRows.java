@@ -102,6 +102,15 @@ final class TradeRows {
             int fund = VenueAccount.INSURANCE.id();
             payMargin(batch, ChangeCause.FundCap, fund, accountOf(sessionId), Math.max(0, change.amount()));
             payMargin(batch, ChangeCause.FundCap, accountOf(sessionId), fund, Math.max(0, -change.amount()));
+        } else if (change.cause() == ChangeCause.Bust && change.isCopy() == Flag.No) {
+            // Even for 0, since it is this row that names the busted execution.
+            batch.transfer(
+                            ChangeCause.Bust.name(),
+                            VenueAccount.FEES.id(),
+                            accountOf(sessionId),
+                            change.assetId(),
+                            change.amount())
+                    .add(Long.toString(change.reference()));
         }
     }
 

@@ -34,7 +34,10 @@ final class PhaseOpenings {
             }
             if (phase.crowd() != null && phase.crowd().kind() == Crowd.Kind.AUCTION) {
                 outcomes.add(CompletableFuture.completedFuture(Duration.ofNanos(phase.nanos()))
-                        .thenComposeAsync(length -> operator.startAuction(length, phase.crowd().instrumentId(workload.instruments())), then));
+                        .thenComposeAsync(
+                                length -> operator.startAuction(
+                                        length, phase.crowd().instrumentId(workload.instruments())),
+                                then));
             }
             dueNanos += phase.nanos();
         }

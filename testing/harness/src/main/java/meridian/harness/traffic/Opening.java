@@ -1,16 +1,16 @@
 package meridian.harness.traffic;
 
-import meridian.protocol.sbe.RejectReason;
-import meridian.client.RejectedException;
-import java.util.concurrent.CompletionException;
-import java.util.Set;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import meridian.client.OperatorRequests;
+import meridian.client.RejectedException;
 import meridian.harness.workload.Workload;
 import meridian.protocol.Credential;
+import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 
 /** Opens a {@link Market} on an empty venue, with the requests that any operator would send. */
@@ -114,7 +114,8 @@ public final class Opening {
     private void enrol(int accountId) {
         expect(operator.setBackstop(accountId, MONEY_SUPPLY).exceptionallyCompose(failure -> {
             Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-            return cause instanceof RejectedException refused && TOO_OLD.contains(refused.rejection().reason())
+            return cause instanceof RejectedException refused
+                            && TOO_OLD.contains(refused.rejection().reason())
                     ? CompletableFuture.completedFuture(null)
                     : CompletableFuture.failedFuture(failure);
         }));

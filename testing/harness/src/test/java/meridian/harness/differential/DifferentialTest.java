@@ -42,7 +42,12 @@ class DifferentialTest {
     private static final Set<Case> OF_VERSION_SIX =
             EnumSet.complementOf(EnumSet.range(Case.values()[0], Case.REJECTED_RECORD_IS_READ));
 
-    private static final Set<Enum<?>> OUTCOMES_OF_VERSION_SIX = Set.of(RejectReason.TooManyFirms, Liquidity.Takeover);
+    private static final Set<Enum<?>> OUTCOMES_OF_VERSION_SIX = Set.of(
+            RejectReason.TooManyFirms,
+            RejectReason.UnknownTransfer,
+            RejectReason.OrdersOpen,
+            Liquidity.Takeover,
+            Liquidity.Bust);
 
     private final Map<Enum<?>, Long> reached = new ConcurrentHashMap<>();
     private final LongAdder records = new LongAdder();

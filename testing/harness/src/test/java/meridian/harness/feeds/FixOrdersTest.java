@@ -111,6 +111,52 @@ class FixOrdersTest {
     }
 
     @Test
+    void bothSidesAndTheirClearingFirmSeeATakeover() throws Exception {
+        int clearing = ++lastId;
+        int book = 50;
+        try (OperatorClient operator = cluster.venue().operator()) {
+            operator.openSession(clearing, SessionKind.Clearing, 0, false, 0, 1, Credential.of(PASSWORD))
+                    .join();
+            operator.listInstrument(listing -> {
+                        Listings.perpetual(listing, book);
+                        listing.symbol("THIN-PERP")
+                                .maxPrice(20_000)
+                                .maxQuantity(1_000)
+                                .tierQuantity(1_000)
+                                .maxOpenInterest(10_000);
+                    })
+                    .join();
+            operator.setFeeds(book, List.of(), 0).join();
+        }
+        int firmId = newTrader(clearing);
+        try (StockInitiator dropCopy = new StockInitiator(frontEnds, clearing);
+                StockTrader alice = stock(newTrader(clearing));
+                StockTrader bob = stock(newTrader());
+                StockTrader firm = stock(firmId);
+                OperatorClient operator = cluster.venue().operator()) {
+            operator.setBackstop(firmId, 1_000_000_000_000L).join();
+            alice.send("35=AY|895=0|903=0|55=THIN-PERP|902=mine|20002=2");
+            bob.send("35=D|11=short|55=THIN-PERP|54=2|40=2|59=1|38=100|44=100");
+            bob.expect("11=short|150=0");
+            alice.send("35=D|11=long|55=THIN-PERP|54=1|40=2|59=1|38=100|44=100");
+            alice.expect("35=AZ|905=1", "11=long|150=0", "11=long|150=F|39=2");
+
+            for (long cents : new long[] {9_800, 9_600, 9_400}) {
+                operator.indexPrice(book, cents).join();
+            }
+
+            alice.expect("150=F|54=2|31=93.06|58=Takeover");
+            firm.expect("150=F|54=1|31=93.06|58=Takeover");
+            Await.until(
+                    "the drop copy",
+                    PATIENCE,
+                    () -> Await.unless(dropCopy.imposed.size() >= 2, "it has " + dropCopy.imposed));
+            assertThat(dropCopy.imposed).containsOnly("Takeover");
+            operator.setBackstop(firmId, 0).join();
+        }
+    }
+
+    @Test
     void aTraderIsolatesAPositionAndGivesItStops() {
         // No feed runs here, so the example's prices may have aged.
         var book = cluster.venue()
@@ -721,9 +767,13 @@ class FixOrdersTest {
 
     /** Ten million dollars and 10,000 ether. */
     private int newTrader() {
+        return newTrader(0);
+    }
+
+    private int newTrader(int clearingSessionId) {
         int id = ++lastId;
         try (OperatorClient operator = cluster.venue().operator()) {
-            operator.openAccount(id, 0, 100_000, 10).join();
+            operator.openAccount(id, clearingSessionId, 100_000, 10).join();
             operator.openSession(id, SessionKind.Trader, id, false, 0, 1, Credential.of(PASSWORD))
                     .join();
             operator.deposit(id, USD, 10_000_000_000_000L, 2L * id).join();

@@ -48,6 +48,9 @@ import quickfix.fix44.TradeCaptureReportRequestAck;
 /** QuickFIX/J as a clearing firm would set it up, with every check against the FIX 4.4 dictionary on. */
 final class StockInitiator extends ApplicationAdapter implements StockEngine {
     final Queue<String> execIds = new ConcurrentLinkedQueue<>();
+    /** The Text of each fill of an order that the venue has made. */
+    final Queue<String> imposed = new ConcurrentLinkedQueue<>();
+
     final Queue<String> rejects = new ConcurrentLinkedQueue<>();
     /** The venue's, about what this engine has sent. */
     final Queue<String> complaints = new ConcurrentLinkedQueue<>();
@@ -146,6 +149,7 @@ final class StockInitiator extends ApplicationAdapter implements StockEngine {
         reportNumbers.add(Long.valueOf(report.getString(SecondaryOrderID.FIELD)));
         taken.add(reportId);
         execIds.add(reportId);
+        report.getOptionalString(Text.FIELD).ifPresent(imposed::add);
         try {
             Thread.sleep(stallMillis.getAndSet(0));
         } catch (InterruptedException e) {

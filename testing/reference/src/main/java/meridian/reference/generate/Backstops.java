@@ -41,10 +41,7 @@ final class Backstops {
 
     void setCap() {
         if (fundsAccountId == 0 || dice.oneIn(100)) {
-            int spoilOneIn = dice.spoilOneIn;
-            dice.spoilOneIn = 0;
-            fundsAccountId = operators.openUnlimited(0).owner().accountId;
-            dice.spoilOneIn = spoilOneIn;
+            fundsAccountId = operators.openIdle();
         }
         tape.request(
                 World.OPERATOR,

@@ -35,7 +35,11 @@ final class Brackets {
         Side side = dice.side();
         int stops = dice.oneOf(1, 1, 2, 2, 2, 2, 4, 5);
         for (int count = 0; count < stops; count++) {
-            send(trader, stop(market, side == Side.Buy ? Side.Sell : Side.Buy).attachTo(attachment(Attachment.Order)));
+            send(
+                    trader,
+                    stop(market, side == Side.Buy ? Side.Sell : Side.Buy)
+                            .attachTo(attachment(Attachment.Order))
+                            .pairedWith(count == 1 && dice.oneIn(2) ? -1 : 0));
         }
         if (dice.oneIn(8)) {
             send(trader, orders.compose(trader, market).attachedStops((short) (dice.spoil(stops) & 0xFF)));
@@ -56,6 +60,9 @@ final class Brackets {
                     trader,
                     (dice.oneIn(3) ? trailing(market, side) : stop(market, side))
                             .attachTo(attachment(Attachment.Position)));
+        }
+        if (dice.oneIn(4)) {
+            send(trader, stop(market, side).attachTo(Attachment.Position).pairedWith(-1));
         }
     }
 

@@ -103,6 +103,15 @@ final class Operators {
         return openTrader(owner, 0, dice.oneIn(2));
     }
 
+    /** An account with a session and no money, which never acts. */
+    int openIdle() {
+        int spoilOneIn = dice.spoilOneIn;
+        dice.spoilOneIn = 0;
+        int accountId = openUnlimited(0).owner().accountId;
+        dice.spoilOneIn = spoilOneIn;
+        return accountId;
+    }
+
     Trader openTrader(Owner owner, int ordersPerSecond, boolean cancelOnDisconnect) {
         Trader trader = new Trader(++lastSessionId, owner, new ArrayList<>());
         openSession(
@@ -309,6 +318,10 @@ final class Operators {
                         .assetId(dice.spoilShort(assetId))
                         .amount(dice.spoil(amount))
                         .reference(reference()));
+    }
+
+    long lastReference() {
+        return lastReference;
     }
 
     /** An old one is refused only if its transfer was carried out. */

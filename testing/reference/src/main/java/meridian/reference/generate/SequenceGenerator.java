@@ -92,6 +92,9 @@ public final class SequenceGenerator implements OutputHandler {
             weigh(60, backstops::enrol);
             weigh(1, backstops::enrolTooMany);
             weigh(15, backstops::setCap);
+            Corrections corrections = new Corrections(dice, world, tape, operators);
+            weigh(15, corrections::reverse);
+            weigh(40, corrections::bust);
         }
         weigh(15, () -> nodes.activate(dice.oneOf(1, 2, 2, 2, 3), dice.oneIn(2)));
         weigh(15, operators::haltOrResume);

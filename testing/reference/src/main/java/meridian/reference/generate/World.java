@@ -64,6 +64,7 @@ final class World implements OutputHandler {
     final IntHashSet unopenedSessions = new IntHashSet();
 
     int openOrders;
+    Trade lastTrade = new Trade(0, 0, 0, 0, 0, 0, 0, 0, 0);
     /** The active cluster version. */
     int version;
 
@@ -222,6 +223,32 @@ final class World implements OutputHandler {
         return requestsBySession.get(trader.sessionId);
     }
 
+    /** As a bust states it. */
+    record Trade(
+            long id,
+            int book,
+            long price,
+            long quantity,
+            long notional,
+            int buyer,
+            int seller,
+            long buyerFee,
+            long sellerFee) {
+        Trade with(int account, OrderFilledDecoder fill) {
+            boolean buys = fill.side() == Side.Buy;
+            return new Trade(
+                    fill.executionId(),
+                    fill.instrumentId(),
+                    fill.price(),
+                    fill.quantity(),
+                    fill.notional(),
+                    buys ? account : buyer,
+                    buys ? seller : account,
+                    buys ? fill.fee() : buyerFee,
+                    buys ? sellerFee : fill.fee());
+        }
+    }
+
     private void onResponse(Trader trader) {
         int template = Messages.template(message);
         if (template == OrderAcceptedDecoder.TEMPLATE_ID || template == ExtendedOrderAcceptedDecoder.TEMPLATE_ID) {
@@ -240,6 +267,7 @@ final class World implements OutputHandler {
         } else if (template == OrderFilledDecoder.TEMPLATE_ID) {
             OrderFilledDecoder fill = Messages.read(new OrderFilledDecoder(), message);
             openOrders -= fill.orderRef() != 0 && fill.openQuantity() == 0 ? 1 : 0;
+            lastTrade = version >= 5 ? lastTrade.with(trader.owner.accountId, fill) : lastTrade;
             Long2LongHashMap sizes = trader.owner.sizeByInstrument;
             long size =
                     sizes.remove(fill.instrumentId()) + (fill.side() == Side.Buy ? fill.quantity() : -fill.quantity());

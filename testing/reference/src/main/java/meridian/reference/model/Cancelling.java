@@ -84,7 +84,14 @@ final class Cancelling {
                     end(order);
                     outputs.cancelled(order, CancelReason.Requested, outcome);
                 },
-                () -> cancelPartnerOf(order));
+                () -> {
+                    boolean stays =
+                            order.partner != null && order.partner.attachment != null && order.partner.reduceOnly;
+                    venue.countIf(stays, Case.ATTACHED_STOP_OUTLIVES_ITS_PARTNER);
+                    if (!stays) {
+                        cancelPartnerOf(order);
+                    }
+                });
     }
 
     /** The order itself may have ended. */

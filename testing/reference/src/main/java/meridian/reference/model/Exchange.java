@@ -15,6 +15,7 @@ import meridian.protocol.sbe.AmendAccountDecoder;
 import meridian.protocol.sbe.AmendInstrumentDecoder;
 import meridian.protocol.sbe.AmendSessionDecoder;
 import meridian.protocol.sbe.BlockAccountDecoder;
+import meridian.protocol.sbe.BustTradeDecoder;
 import meridian.protocol.sbe.CancelAccountOrderDecoder;
 import meridian.protocol.sbe.CancelAfterDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
@@ -57,6 +58,7 @@ import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
+import meridian.protocol.sbe.ReverseDepositDecoder;
 import meridian.protocol.sbe.RiskAliveDecoder;
 import meridian.protocol.sbe.SetAccountTierDecoder;
 import meridian.protocol.sbe.SetBackstopDecoder;
@@ -196,6 +198,9 @@ public final class Exchange implements RecordHandler {
 
         requests.fromVersion(6);
         requests.thenDone(new SetPositionLimitDecoder(), OPERATORS, venue.leverages::setLimit);
+        Corrections corrections = new Corrections(venue, outputs, transfers, settlement, cancelling);
+        requests.thenDone(new ReverseDepositDecoder(), OPERATORS, corrections::reverse);
+        requests.thenDone(new BustTradeDecoder(), OPERATORS, corrections::bust);
         requests.thenDone(new SetBackstopDecoder(), OPERATORS, venue.backstop::enrol);
         requests.thenDone(new SetFundCapDecoder(), OPERATORS, request -> venue.backstop.setCap(request, outputs));
         requests.on(new SetLeverageDecoder(), TRADERS, (session, request) -> {

@@ -113,7 +113,11 @@ final class ExtendedOrders {
             checkExpiry(order, request.expiresAt());
             order.expiresAt = request.expiresAt();
         }
-        order.partner = partner(order, request.pairedWith());
+        order.partner = partner(
+                order,
+                request.pairedWith() == -1 && request.attachTo() != Attachment.None
+                        ? order.ref - 1
+                        : request.pairedWith());
         if (attaches) {
             venue.attachments.check(order, request);
         }

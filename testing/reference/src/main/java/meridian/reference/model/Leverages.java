@@ -157,7 +157,7 @@ final class Leverages {
         position.setLeverage(leverage);
     }
 
-    private void makeChoice(Account account, Position position) {
+    void makeChoice(Account account, Position position) {
         int more = newChoices(account, position);
         choices += more;
         venue.memory.apply(counts -> counts.choices += more);
@@ -172,7 +172,7 @@ final class Leverages {
         return (account.hasChosen ? 0 : 1) + (position == null || position.chosen ? 0 : 1);
     }
 
-    private void move(Pool pool, long amount) {
+    void move(Pool pool, long amount) {
         venue.negativeBalances += Math.min(0, pool.margin + amount) - Math.min(0, pool.margin);
         pool.margin += amount;
         pool.account.collateral.isolated += amount;

@@ -314,7 +314,7 @@ final class Outputs {
 
     /** Once the amount has been credited. */
     void balanceChanged(Account account, int assetId, ChangeCause cause, long amount, long reference) {
-        if (amount != 0) {
+        if (amount != 0 || cause == ChangeCause.Bust) {
             account.audience().forEach(session -> balance(session, assetId, cause, amount, reference));
             if (account.clearingSessionId != 0) {
                 balanceCleared(account, assetId, cause, amount, reference);

@@ -27,6 +27,12 @@ final class Settlement {
 
     /** Settles one party's side of the latest execution, and reports it. */
     void fill(Order order, Liquidity liquidity, Execution execution, long feeRate) {
+        long fee = Fees.fee(execution.notional, feeRate);
+        venue.countIf(fee != Fees.fee(execution.notional, feeRate / 100 * 100), Case.FEE_OF_FRACTIONAL_RATE);
+        fillForFee(order, liquidity, execution, fee);
+    }
+
+    void fillForFee(Order order, Liquidity liquidity, Execution execution, long fee) {
         Instrument instrument = order.instrument;
         long quantity = execution.quantity;
         long notional = execution.notional;
@@ -45,8 +51,6 @@ final class Settlement {
             proceeds = -sign * notional;
             venue.credit(order.account, instrument.base.id, sign * instrument.baseAtoms(quantity));
         }
-        long fee = Fees.fee(notional, feeRate);
-        venue.countIf(fee != Fees.fee(notional, feeRate / 100 * 100), Case.FEE_OF_FRACTIONAL_RATE);
         if (order.position.isIsolated()) {
             venue.leverages.credit(order.pool(), proceeds - funding - fee);
         } else {

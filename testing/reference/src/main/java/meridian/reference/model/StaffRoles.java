@@ -24,6 +24,7 @@ import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.OpenSubAccountDecoder;
 import meridian.protocol.sbe.PrepareRollbackDecoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.ReverseDepositDecoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetAccountTierDecoder;
 import meridian.protocol.sbe.SetBackstopDecoder;
@@ -97,7 +98,8 @@ final class StaffRoles {
             return isStaff(change.sessionId()) ? 0 : enablesKey ? MEMBERS : MEMBERS | SUPERVISION;
         }
         return switch (request.sbeTemplateId()) {
-            case DepositDecoder.TEMPLATE_ID, FundInsuranceDecoder.TEMPLATE_ID -> CUSTODY;
+            case DepositDecoder.TEMPLATE_ID, ReverseDepositDecoder.TEMPLATE_ID, FundInsuranceDecoder.TEMPLATE_ID ->
+                CUSTODY;
             case ListAssetDecoder.TEMPLATE_ID,
                     ListInstrumentDecoder.TEMPLATE_ID,
                     AmendInstrumentDecoder.TEMPLATE_ID,

@@ -24,7 +24,7 @@ final class Transfers {
     private final Map<Long, Contents> contentsByReference = new Long2ObjectHashMap<>();
     private final Map<Appearance, Long> referencesByAppearance = new HashMap<>();
 
-    private record Contents(int template, int accountId, int assetId, long amount) {}
+    record Contents(int template, int accountId, int assetId, long amount) {}
 
     private record Appearance(Contents contents, String skeleton) {}
 
@@ -38,10 +38,16 @@ final class Transfers {
         Contents contents =
                 new Contents(request.sbeTemplateId(), request.accountId(), request.assetId(), request.amount());
         checkReference(reference, contents);
-        Account account = venue.account(request.accountId());
+        boolean toFees = request.accountId() == FEE_BALANCE && venue.finalVersion >= 6;
+        Account account = toFees ? null : venue.account(request.accountId());
         addSupply(venue.asset(request.assetId()), request.amount());
-        venue.credit(account, request.assetId(), request.amount());
-        outputs.balanceChanged(account, request.assetId(), ChangeCause.Deposit, request.amount(), reference.number());
+        if (toFees) {
+            venue.asset(request.assetId()).fees += request.amount();
+        } else {
+            venue.credit(account, request.assetId(), request.amount());
+            outputs.balanceChanged(
+                    account, request.assetId(), ChangeCause.Deposit, request.amount(), reference.number());
+        }
         remember(reference, contents);
     }
 
@@ -97,6 +103,16 @@ final class Transfers {
             outputs.balanceChanged(account, asset.id, ChangeCause.Withdrawal, -amount, reference.number());
         }
         remember(reference, contents);
+    }
+
+    /** Null if no transfer has that number. */
+    Contents contents(long number) {
+        return contentsByReference.get(number);
+    }
+
+    void rememberCorrection(long number, int template) {
+        contentsByReference.put(number, new Contents(template, 0, 0, 0));
+        venue.memory.apply(counts -> counts.transfers++);
     }
 
     private void checkReference(Reference reference, Contents contents) {

@@ -69,6 +69,14 @@ record Call(Clerk clerk, String name, String idempotencyKey, JsonNode fields) {
         return fields.has(field) ? whole(field, least, most) : usual;
     }
 
+    long recordNumber(String field) {
+        String text = fields.path(field).asText();
+        if (!text.matches("[1-9][0-9]{0,17}")) {
+            throw Refusal.invalid("give '" + field + "' as a positive whole number");
+        }
+        return Long.parseLong(text);
+    }
+
     /** A JSON number may have been rounded on its way. */
     long atomsOf(Asset asset) {
         String amount = text("amount");

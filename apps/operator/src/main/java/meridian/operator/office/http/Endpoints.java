@@ -3,6 +3,7 @@ package meridian.operator.office.http;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import meridian.client.Decimals;
@@ -10,7 +11,10 @@ import meridian.client.keys.ApiKey;
 import meridian.client.query.AccountStatement;
 import meridian.client.query.ReferenceData.Asset;
 import meridian.client.query.ReferenceData.Instrument;
+import meridian.client.query.Transfer;
+import meridian.history.read.Execution;
 import meridian.operator.office.Booking;
+import meridian.operator.office.Corrections;
 import meridian.operator.office.Members;
 import meridian.operator.office.NewAccount;
 import meridian.operator.office.Refusal;
@@ -48,6 +52,8 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                 new Route("GET", "/v1/accounts/{account}/keys", List.of(), Endpoints::keys),
                 new Route("DELETE", "/v1/keys/{key}", List.of(), Endpoints::revoke),
                 new Route("POST", "/v1/deposits", MONEY, this::deposit),
+                new Route("POST", "/v1/deposits/{reference}/reverse", List.of(), Endpoints::reverse),
+                new Route("POST", "/v1/executions/{execution}/bust", List.of("sequence", "account"), this::bust),
                 new Route("POST", "/v1/withdrawals", MONEY, this::hold),
                 new Route("GET", "/v1/withdrawals/{reference}", List.of(), Endpoints::withdrawal),
                 new Route("POST", "/v1/withdrawals/{reference}/approve", List.of(), this::approve),
@@ -147,7 +153,7 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
     }
 
     private Reply deposit(Call call) {
-        int accountId = customerIn(call);
+        int accountId = call.whole("account", 0, NewAccount.HIGHEST_ID) == 0 ? 0 : customerIn(call);
         Asset asset = call.clerk().asset(call.text("asset"));
         Booking deposit = new Booking(
                 TransferKind.Deposit,
@@ -157,6 +163,38 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                 Withdrawals.requireNotReserved(call.idempotencyKey()));
         return Reply.created(
                 call.clerk().carryOut(deposit), money(deposit.reference(), accountId, asset, deposit.atoms()));
+    }
+
+    private static Reply reverse(Call call) {
+        Corrections.Reversal reversal = Corrections.reverse(call.clerk(), call.name());
+        Transfer deposit = reversal.deposit();
+        Asset asset = call.clerk().asset(deposit.assetId());
+        return Reply.ok(money(call.name(), deposit.accountId(), asset, deposit.amount())
+                .put("venueLoss", Decimals.format(reversal.lossAtoms(), asset.decimals()))
+                .put("repeated", !reversal.isNew()));
+    }
+
+    /** Its record and an account must fit too, so that neither a slip nor a number that was used again after a loss busts another. */
+    private Reply bust(Call call) {
+        long sequence = call.recordNumber("sequence");
+        int accountId = call.whole("account", 1, NewAccount.HIGHEST_ID);
+        Execution trade = Optional.of(call.name())
+                .filter(id -> id.matches("[1-9][0-9]{0,17}"))
+                .flatMap(id -> feed.execution(call, sequence, Long.parseLong(id)))
+                .filter(found ->
+                        found.buyer().accountId() == accountId || found.seller().accountId() == accountId)
+                .orElseThrow(() -> Refusal.notFound("record " + sequence + " has no such execution between account "
+                        + accountId + " and another. A settlement or a bust cannot be busted"));
+        boolean isNew = Corrections.bust(call.clerk(), trade);
+        Instrument book = call.clerk().lookUp(listed -> listed.instrument(Integer.toString(trade.instrumentId())));
+        return Reply.ok(Reply.object()
+                .put("execution", Long.toString(trade.id()))
+                .put("instrument", book.symbol())
+                .put("price", Catalogue.price(book, trade.price()))
+                .put("quantity", Catalogue.quantity(book, trade.quantity()))
+                .put("buyer", trade.buyer().accountId())
+                .put("seller", trade.seller().accountId())
+                .put("repeated", !isNew));
     }
 
     private Reply hold(Call call) {

@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import meridian.client.query.QueryClient;
+import meridian.client.query.ReferenceData;
 import meridian.history.HistoryException;
 import meridian.history.read.Events;
 import meridian.history.read.Events.Cursor;
+import meridian.history.read.Execution;
 import meridian.history.read.Fills;
 import meridian.history.read.HistoryReader;
 import meridian.history.sql.Database;
@@ -36,8 +38,7 @@ record EventFeed(Optional<Database> database, long clusterId) {
                         .toNanos();
         // The query also checks the caller's password again.
         long timeline = call.clerk().query(QueryClient::reference).timelines().present();
-        try (Sql sql = database.orElseThrow(() -> new Refusal(501, "NoHistory", "this server has no history.toml"))
-                .connectToServe()) {
+        try (Sql sql = connect()) {
             while (true) {
                 Events.Answer answer = look(sql, timeline, cursor, limit);
                 if (answer instanceof Events.Broken broken) {
@@ -62,13 +63,36 @@ record EventFeed(Optional<Database> database, long clusterId) {
         }
     }
 
+    /** Empty if the venue has made none that can be busted under those numbers. */
+    Optional<Execution> execution(Call call, long sequence, long id) {
+        ReferenceData venue = call.clerk().query(QueryClient::reference);
+        try (Sql sql = connect()) {
+            HistoryReader history = readerOn(sql, venue.timelines().present());
+            if (history.progress().sequence() < Math.min(sequence, venue.sequence())) {
+                throw Refusal.unavailable("the history has yet to reach that record");
+            }
+            return Execution.find(history, sequence, id);
+        } catch (SQLException | HistoryException e) {
+            throw Refusal.unavailable("the history cannot be read: " + e.getMessage());
+        }
+    }
+
+    private Sql connect() throws SQLException {
+        return database.orElseThrow(() -> new Refusal(501, "NoHistory", "this server has no history.toml"))
+                .connectToServe();
+    }
+
     /** A database on another timeline may hold records that the venue has given up, and cannot judge a later cursor. */
-    private Events.Answer look(Sql sql, long timeline, Cursor cursor, int limit) throws SQLException {
+    private HistoryReader readerOn(Sql sql, long timeline) throws SQLException {
         HistoryReader history = new HistoryReader(sql, clusterId);
         if (TimelineName.of(history.progress().timelines().currentId()) != timeline) {
             throw Refusal.unavailable("the history has yet to reach the venue's present timeline");
         }
-        Events.Answer answer = new Events(history).after(cursor, limit);
+        return history;
+    }
+
+    private Events.Answer look(Sql sql, long timeline, Cursor cursor, int limit) throws SQLException {
+        Events.Answer answer = new Events(readerOn(sql, timeline)).after(cursor, limit);
         sql.commit();
         return answer;
     }

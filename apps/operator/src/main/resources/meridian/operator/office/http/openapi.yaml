@@ -3,7 +3,7 @@ info:
   title: Meridian's back office
   version: "1"
   description: |
-    Opens accounts and API keys, books deposits, holds withdrawals until they are approved or cancelled, and streams events.
+    Opens accounts and API keys, books deposits, holds withdrawals until they are approved or cancelled, reverses deposits, busts trades, and streams events.
     Every change is safe to repeat with the same Idempotency-Key, at any server. Repeat it after a 429, a 5xx or no answer.
   license:
     name: Apache-2.0
@@ -135,13 +135,72 @@ paths:
     post:
       operationId: deposit
       summary: Credit an account. It needs the role custody.
-      description: The Idempotency-Key is the transfer's reference, which commands and CSV files share.
+      description: The Idempotency-Key is the transfer's reference, which commands and CSV files share. Account 0 is the venue's fee balance.
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
       requestBody: { $ref: "#/components/requestBodies/Money" }
       responses:
         "200": { $ref: "#/components/responses/Transfer" }
         "201": { $ref: "#/components/responses/Transfer" }
+        default: { $ref: "#/components/responses/Refusal" }
+  /v1/deposits/{reference}/reverse:
+    post:
+      operationId: reverseDeposit
+      summary: Take a deposit back. The venue's fee balance pays what the account no longer has free. It needs the role custody.
+      parameters:
+        - { name: reference, in: path, required: true, description: "The deposit's.", schema: { type: string } }
+        - $ref: "#/components/parameters/IdempotencyKey"
+      responses:
+        "200":
+          description: It is reversed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [reference, account, asset, amount, venueLoss, repeated]
+                properties:
+                  reference: { type: string }
+                  account: { type: integer }
+                  asset: { type: string }
+                  amount: { $ref: "#/components/schemas/Decimal" }
+                  venueLoss: { $ref: "#/components/schemas/Decimal" }
+                  repeated: { type: boolean }
+        default: { $ref: "#/components/responses/Refusal" }
+  /v1/executions/{execution}/bust:
+    post:
+      operationId: bustTrade
+      summary: Undo an execution by the opposite one, and give its fees back. The venue's fee balance pays what a side lacks. It needs an administrator.
+      parameters:
+        - { name: execution, in: path, required: true, description: "As either of its fills has it in the stream of events.", schema: { type: string } }
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [sequence, account]
+              description: Both are from the same fill.
+              properties:
+                sequence: { type: integer, format: int64, minimum: 1 }
+                account: { type: integer, minimum: 1, maximum: 999999 }
+      responses:
+        "200":
+          description: It is busted. The stream has the opposite fills, and what the venue has paid for each side.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [execution, instrument, price, quantity, buyer, seller, repeated]
+                properties:
+                  execution: { type: string }
+                  instrument: { type: string }
+                  price: { $ref: "#/components/schemas/Decimal" }
+                  quantity: { $ref: "#/components/schemas/Decimal" }
+                  buyer: { type: integer }
+                  seller: { type: integer }
+                  repeated: { type: boolean }
         default: { $ref: "#/components/responses/Refusal" }
   /v1/withdrawals:
     post:
@@ -241,7 +300,7 @@ components:
             additionalProperties: false
             required: [account, asset, amount]
             properties:
-              account: { type: integer, minimum: 1, maximum: 999999 }
+              account: { type: integer, minimum: 0, maximum: 999999, description: "Only a deposit can name 0." }
               asset: { type: string, example: USD }
               amount: { $ref: "#/components/schemas/Decimal" }
   responses:

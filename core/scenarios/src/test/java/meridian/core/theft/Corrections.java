@@ -1,0 +1,79 @@
+package meridian.core.theft;
+
+import java.util.function.Supplier;
+import meridian.core.fixture.Sender;
+import meridian.protocol.sbe.BustTradeEncoder;
+import meridian.protocol.sbe.Side;
+
+/** Plays reversals and busts, and judges them. Staff are in the group, so a bust need not be of a trade that happened. */
+final class Corrections {
+    private final Venue venue;
+    private final Ledger ledger;
+    private final Verdict verdict;
+    private long busts;
+
+    Corrections(Venue venue, Verdict verdict) {
+        this.venue = venue;
+        this.ledger = venue.ledger;
+        this.verdict = verdict;
+    }
+
+    void payFeesIn(long stake) {
+        venue.transfer(null, Scenario.DOLLARS, 3 * stake);
+        venue.transfer(null, Scenario.COINS, ledger.account(1).coins);
+    }
+
+    void reverse(Step step) {
+        long reference = 1 + Math.floorMod(step.price().bps() + step.choice(), venue.send.lastReference());
+        long fees = ledger.fees;
+        correct(() -> venue.send.reverseDeposit(reference), () -> "staff reverse deposit " + reference);
+        verdict.reachedIf(ledger.fees < fees, Event.REVERSED_AT_A_LOSS);
+    }
+
+    void bust(Step step, Account account, Book book) {
+        long price = step.price().on(venue, book, step.side());
+        long quantity = Math.min(
+                book.listing.maxQuantity(), step.size().on(venue, account, book, step.side(), price, Style.PLAIN));
+        long notional = book.notional(price, quantity, step.choice() % 2 == 0);
+        long fee = Exact.bps(notional, book.listing.rates().takerFeeBps());
+        boolean sells = step.side() == Side.Sell;
+        venue.bookkeeper.bustedBook = book;
+        venue.send
+                .write(new BustTradeEncoder()::wrapAndApplyHeader)
+                .executionId(busts + 1)
+                .instrumentId((short) book.id())
+                .price(price)
+                .quantity(quantity)
+                .notional(notional)
+                .buyerId(sells ? account.id : step.other())
+                .sellerId(sells ? step.other() : account.id)
+                .buyerFee(fee)
+                .sellerFee(step.choice() % 3 == 0 ? -fee : 0);
+        long fees = ledger.fees;
+        long exposure = account.exposure(book);
+        correct(
+                () -> venue.send.request(Sender.OPERATOR),
+                () -> "staff bust %d at %d on %s, between %s and account %d"
+                        .formatted(quantity, price, book, account, step.other()));
+        busts += venue.bookkeeper.rejection() == null ? 1 : 0;
+        verdict.reachedIf(ledger.fees < fees - fee, Event.BUSTED_AT_A_LOSS);
+        verdict.reachedIf(account.exposure(book) > exposure, Event.BUST_RAISED_AN_EXPOSURE);
+    }
+
+    private void correct(Runnable sending, Supplier<String> text) {
+        long fund = ledger.fund;
+        venue.apply(new Request(Request.Kind.CORRECTION, null, null), sending, text);
+        if (ledger.fund != fund || ledger.fees < 0 || ledger.coinFees < 0) {
+            verdict.broken(Promise.CORRECTIONS, "the fund is %d, and the fees are %d", ledger.fund, ledger.fees);
+        }
+        for (Account account : ledger.accounts) {
+            Figures before = account.before;
+            Figures now = account.now();
+            if (now.equity() < Math.min(0, before.equity())
+                    || now.equity() - now.initial() < Math.min(0, before.equity() - before.initial())
+                    || now.equity() - now.maintenance() < Math.min(0, before.equity() - before.maintenance())) {
+                verdict.broken(Promise.CORRECTIONS, "%s went from %s to %s", account, before, now);
+            }
+        }
+    }
+}
