@@ -1080,5 +1080,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [TT3](bugs/TT3-three-faults-of-attached-stops.md) Three small faults of attached stops and leverage
 - [TU1](bugs/TU1-a-lost-accounts-id-went-to-a-stranger.md) A lost account's ID went to a stranger
 - [TU2](bugs/TU2-a-held-withdrawal-was-debited-again.md) A held withdrawal was debited again
+- [WB1](bugs/WB1-a-rejected-fix-order-left-its-stops.md) A FIX order that got a session's Reject left its stops to the next order
 - [LK1](bugs/LK1-no-receipt-after-a-missed-repeat.md) No FIX receipt was kept for a minute after a repeat that was missed live
 - [DE1](bugs/DE1-a-damaged-old-entry-halted-the-leader.md) A damaged old entry halted the leader

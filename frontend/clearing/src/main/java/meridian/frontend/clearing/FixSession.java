@@ -29,6 +29,9 @@ interface FixSession {
     /** The session layer has finished with a message, whatever became of it. */
     default void afterMessage() {}
 
+    /** A message has used its number, and gets a Reject. */
+    default void onUnreadable(FixMessage message, long msgSeqNum) {}
+
     default void onHeartbeat(String testRequestId) {}
 
     /** A SequenceReset has passed over messages that the venue has not seen, of which this is the last. */

@@ -13,6 +13,7 @@ import meridian.client.session.SessionListener;
 import meridian.delivery.LoginClaim;
 import meridian.protocol.Envelope;
 import meridian.protocol.fix.FixFormatException;
+import meridian.protocol.sbe.FixRequestKind;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
@@ -58,6 +59,7 @@ final class OrderFlow implements SessionListener {
     /** What follows this MsgSeqNum is left for the next Logon to ask for. */
     private long lastTaken = Long.MAX_VALUE;
 
+    private boolean stopsAwaitTheirOrder;
     private long released;
     private long answered;
     private int underway;
@@ -113,8 +115,15 @@ final class OrderFlow implements SessionListener {
 
     /** Lets those go that have no gap before them. */
     void release() {
-        for (; !held.isEmpty() && held.firstKey() <= received(); released++) {
-            unsent.add(held.pollFirstEntry().getValue());
+        while (!held.isEmpty() && held.firstKey() <= received()) {
+            TraderRequest request = held.pollFirstEntry().getValue();
+            if (request.kind != FixRequestKind.None || stopsAwaitTheirOrder) {
+                unsent.add(request);
+                released++;
+            } else {
+                room.countKept(-1);
+            }
+            stopsAwaitTheirOrder = request.awaitsItsOrder();
         }
     }
 
@@ -241,7 +250,9 @@ final class OrderFlow implements SessionListener {
         TraderRequest request = unanswered.remove();
         answered++;
         room.countKept(-1);
-        if (Envelope.templateId(response, offset) == RejectedDecoder.TEMPLATE_ID
+        if (request.kind == FixRequestKind.None) {
+            onReported(1);
+        } else if (Envelope.templateId(response, offset) == RejectedDecoder.TEMPLATE_ID
                 && new RejectedDecoder()
                                 .wrapAndApplyHeader(response, offset, new MessageHeaderDecoder())
                                 .reason()
@@ -320,7 +331,8 @@ final class OrderFlow implements SessionListener {
                 && !listings.refreshTo(request.readNanos)) {
             return false;
         }
-        int length = writer.write(request, logon, session.observedAt(engineClock.earliestNanos(request.sent)));
+        int length = writer.write(
+                request, logon, request.sent == null ? 0 : session.observedAt(engineClock.earliestNanos(request.sent)));
         boolean hasRoom = session.hasRoomFor(writer.buffer, 0, length);
         if (hasRoom) {
             session.send(writer.buffer, 0, length);

@@ -57,7 +57,7 @@ final class RequestWriter {
                 .symbol(request.symbol)
                 .clOrdId(request.clOrdId)
                 .origClOrdId(request.origClOrdId);
-        if (request.faultyTag == 0 && request.kind != FixRequestKind.Status) {
+        if (request.faultyTag == 0 && request.kind != FixRequestKind.Status && request.kind != FixRequestKind.None) {
             try {
                 TraderRequest.require(instrumentId != 0 || request.symbol.isEmpty(), Tag.SYMBOL);
                 if (request.terms != null && request.terms.instrument != null) {

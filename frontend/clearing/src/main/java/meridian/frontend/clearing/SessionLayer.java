@@ -64,16 +64,23 @@ final class SessionLayer {
         if (isNew && !isRejection(message)) {
             session.onHeard();
         }
-        checkHeader(message);
-        if (isNew) {
-            if (next <= number) {
-                throw incorrect(Tag.NEW_SEQ_NO, "NewSeqNo must be above the gap fill's own MsgSeqNum");
+        try {
+            checkHeader(message);
+            if (isNew) {
+                if (next <= number) {
+                    throw incorrect(Tag.NEW_SEQ_NO, "NewSeqNo must be above the gap fill's own MsgSeqNum");
+                }
+                inbound.skipTo(next);
             }
-            inbound.skipTo(next);
-        }
-        if (isNew || wasMissed) {
-            session.beforeMessage(message);
-            act(message, number, wasMissed);
+            if (isNew || wasMissed) {
+                session.beforeMessage(message);
+                act(message, number, wasMissed);
+            }
+        } catch (FixFormatException flaw) {
+            if (isNew || wasMissed) {
+                session.onUnreadable(message, number);
+            }
+            throw flaw;
         }
     }
 

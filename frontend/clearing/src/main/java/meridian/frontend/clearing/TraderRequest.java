@@ -4,6 +4,7 @@ import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixFormatException;
 import meridian.protocol.fix.FixMessage;
 import meridian.protocol.fix.Tag;
+import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.FixRequestEncoder;
 import meridian.protocol.sbe.FixRequestKind;
 
@@ -82,6 +83,24 @@ final class TraderRequest {
         } catch (FixFormatException e) {
             faultyTag = e.tag();
         }
+    }
+
+    /**
+     * Stands for a request that got a session's Reject. The core rejects it without a report, and that cancels the stops which were waiting
+     * for their order, as any other request does.
+     */
+    TraderRequest(long msgSeqNum) {
+        this.msgSeqNum = msgSeqNum;
+        kind = FixRequestKind.None;
+        isResent = false;
+        sent = null;
+        readNanos = 0;
+        clOrdId = origClOrdId = symbol = "";
+        code = NO_CODE;
+    }
+
+    boolean awaitsItsOrder() {
+        return terms != null && terms.attachTo == Attachment.Order;
     }
 
     static FixRequestKind kindOf(FixMessage message) {

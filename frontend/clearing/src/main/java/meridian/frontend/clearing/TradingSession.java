@@ -82,6 +82,13 @@ final class TradingSession extends SequencedSession {
     }
 
     @Override
+    public void onUnreadable(FixMessage message, long msgSeqNum) {
+        if (!isEnding && TraderRequest.kindOf(message) != FixRequestKind.None) {
+            orders.add(new TraderRequest(msgSeqNum));
+        }
+    }
+
+    @Override
     public void beforeMessage(FixMessage message) {
         engineClock.onMessage(message, clearing.clock().nanoTime());
     }

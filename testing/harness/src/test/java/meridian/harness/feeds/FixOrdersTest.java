@@ -156,8 +156,7 @@ class FixOrdersTest {
         }
     }
 
-    @Test
-    void aTraderIsolatesAPositionAndGivesItStops() {
+    private void refreshPerpetual() {
         // No feed runs here, so the example's prices may have aged.
         var book = cluster.venue()
                 .query(venue -> venue.reference())
@@ -167,6 +166,23 @@ class FixOrdersTest {
             operator.setFeeds(book.id(), List.of(), 0).join();
             operator.indexPrice(book.id(), book.indexPrice()).join();
         }
+    }
+
+    @Test
+    void theStopsOfAnOrderThatGetsASessionsRejectGoToNoOtherOrder() {
+        refreshPerpetual();
+        try (StockTrader alice = stock(newTrader())) {
+            alice.send("35=D|11=loss|40=3|99=50000|1385=2|55=BTC-PERP|54=2|59=1|38=0.1");
+            String entry = "|55=BTC-PERP|54=1|40=1|38=0.1|68=2";
+            alice.send("35=D|11=with a blank" + entry);
+            alice.send("35=D|11=other" + entry);
+            alice.expect("11=loss|150=0", "11=loss|150=4|58=ParentEnded", "11=other|150=8|58=UnknownOrder");
+        }
+    }
+
+    @Test
+    void aTraderIsolatesAPositionAndGivesItStops() {
+        refreshPerpetual();
 
         try (StockTrader alice = stock(newTrader())) {
             String choice = "35=AY|895=0|903=0|55=BTC-PERP|902=";
