@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import meridian.harness.differential.Comparison;
@@ -15,6 +16,8 @@ import meridian.harness.load.RunClock;
 import meridian.harness.machines.Bundle;
 import meridian.harness.machines.MachineList;
 import meridian.harness.machines.Machines;
+import meridian.harness.protocols.Split;
+import meridian.harness.protocols.WebServers;
 import meridian.harness.report.HtmlReport;
 import meridian.harness.report.Report;
 import meridian.harness.report.Summary;
@@ -47,7 +50,11 @@ public final class Bench {
     private final Workload workload;
     private final BenchOptions options;
     private final PrintStream out;
+    private final Split split;
     private final Sizing sizing;
+
+    /** Of the binary traders' load. */
+    private final Sizing loadSizing;
 
     /** Null unless the run is on a list of machines. */
     private final MachineList machines;
@@ -63,14 +70,32 @@ public final class Bench {
         if (options.machines != null) {
             refuseOnMachines(workload, options);
         }
+        split = new Split(workload);
+        if (split.traders() > 0) {
+            refuseWithOtherProtocols(split, options);
+        }
         this.workload = workload;
         this.options = options;
         this.out = out;
         int cores = options.machines == null ? Runtime.getRuntime().availableProcessors() : AMPLE_CORES;
         sizing = new Sizing(workload, options.cores == 0 ? cores : options.cores, options.tls);
+        loadSizing = new Sizing(split.binary, sizing.cores(), options.tls);
         machines = options.machines == null
                 ? null
                 : MachineList.read(options.machines).laidOut(layout(), workload.replicas(), sizing.spares());
+    }
+
+    private static void refuseWithOtherProtocols(Split split, BenchOptions options) {
+        if (options.cluster != null || options.machines != null || options.loadPort != 0) {
+            throw new OperatorException(
+                    "a workload with [protocols] runs on one machine, without --cluster, --machines or --load-port");
+        }
+        var endsFix = EnumSet.of(
+                Fault.Target.CLEARING, Fault.Target.FEEDS, Fault.Target.QUERIES, Fault.Target.ZONE, Fault.Target.ALL);
+        if (split.fixTraders > 0 && split.whole.faults().stream().anyMatch(fault -> endsFix.contains(fault.target()))) {
+            throw new OperatorException(
+                    "the benchmark's FIX traders cannot change front ends, so no fault may hit those");
+        }
     }
 
     private static void refuseOnMachines(Workload workload, BenchOptions options) {
@@ -115,7 +140,7 @@ public final class Bench {
         try (Workspace workspace = new Workspace(options.data, workload)) {
             progress("running " + workload.name() + "; the logs are in " + workspace.logs());
             int loadPort = machines == null ? options.loadPort : machines.loadPort();
-            int shares = options.loadProcesses == 0 && loadPort == 0 ? sizing.loadShares() : schedules();
+            int shares = options.loadProcesses == 0 && loadPort == 0 ? loadSizing.loadShares() : schedules();
             Path clusterFile = options.cluster;
             // First, since a new cluster is refused where there are logs already.
             LocalCluster local = clusterFile == null && machines == null ? makeCluster(workspace) : null;
@@ -148,7 +173,8 @@ public final class Bench {
                     shares,
                     sizing.subscriberShares(),
                     sizing.audienceShares(),
-                    sizing.sharesPerLoadProcess(shares),
+                    split.loadShares(),
+                    Math.min(loadSizing.sharesPerLoadProcess(shares), split.sharesPerLoadProcess()),
                     loadPort,
                     sizing.compilerFlags(),
                     sizing.needsWarmUp(),
@@ -156,7 +182,14 @@ public final class Bench {
                     workspace.evidence(),
                     workspace.logs()));
             String operatorPassword = Passwords.beside(clusterFile).of(Market.OPERATOR_SESSION);
-            Run.Result result = new Run(workload, workspace, testbed, load, options, this::progress)
+            Run.Result result = new Run(
+                            split,
+                            workspace.hosts(new WebServers(split, local)),
+                            workspace,
+                            testbed,
+                            load,
+                            options,
+                            this::progress)
                     .perform(operatorPassword, Setup.of(testbed.cluster().config(), this::unusualFlags));
             publish(result.report(), workspace);
             try {
@@ -184,10 +217,10 @@ public final class Bench {
     /** On a list of machines, each of the load's gets as many. */
     private int schedules() {
         if (options.loadProcesses != 0) {
-            return Math.min(options.loadProcesses, workload.sessions());
+            return Math.min(options.loadProcesses, split.binary.sessions());
         }
         if (machines == null) {
-            return sizing.schedules();
+            return loadSizing.schedules();
         }
         int count = machines.load().size();
         return Math.min(count * ((sizing.loadShares() + count - 1) / count), workload.sessions());

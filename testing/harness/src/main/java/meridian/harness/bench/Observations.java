@@ -1,6 +1,7 @@
 package meridian.harness.bench;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -30,6 +31,7 @@ record Observations(
         List<FaultOutcome> outcomes,
         LagJudge lagJudge,
         long startNanos,
+        double webCores,
         long hostStealMillis) {
 
     Report report(Workload workload, Setup setup, Testbed testbed, Verdict verdict) {
@@ -88,6 +90,7 @@ record Observations(
                 verdict.liquidationLag(),
                 figures.lag(Measurements.SEND_LATENESS),
                 figures.phases(),
+                figures.protocols(),
                 outcomes.stream()
                         .map(outcome -> figures.fault(outcome, startNanos))
                         .toList(),
@@ -96,13 +99,21 @@ record Observations(
                         .map(change ->
                                 new Report.Switch(change.sequence(), change.version(), change.replicasAgreeing()))
                         .toList(),
-                monitor.cpuCores(),
+                cpuCores(),
                 monitor.maxRssMb(),
-                figures.cpuMicrosPerRequest(monitor.venueCores()),
+                figures.cpuMicrosPerRequest(monitor.venueCores() + webCores),
                 monitor.busiestThreads(),
                 hostStealMillis / 1e3,
                 figures.traffic(),
                 figures.seconds());
+    }
+
+    private Map<String, Double> cpuCores() {
+        Map<String, Double> cores = new LinkedHashMap<>(monitor.cpuCores());
+        if (webCores > 0) {
+            cores.put("web", Math.round(100 * webCores) / 100.0);
+        }
+        return cores;
     }
 
     private List<Report.Fenced> fenced(Testbed testbed) {

@@ -22,6 +22,9 @@ import meridian.harness.load.LoadGenerator;
 import meridian.harness.load.Measurements;
 import meridian.harness.load.RunClock;
 import meridian.harness.load.Step;
+import meridian.harness.protocols.AnswerCheck;
+import meridian.harness.protocols.Split;
+import meridian.harness.protocols.WebServers;
 import meridian.harness.report.Figures;
 import meridian.harness.report.Report;
 import meridian.harness.report.Summary;
@@ -58,7 +61,12 @@ final class Run {
 
     private static final long STARTING_SIGNAL_NANOS = Duration.ofMillis(500).toNanos();
 
+    private final Split split;
+    private final WebServers webServers;
+
+    /** Its binary part. */
     private final Workload workload;
+
     private final Timeline timeline;
     private final Workspace workspace;
     private final Testbed testbed;
@@ -69,7 +77,8 @@ final class Run {
     private final Passwords passwords = Passwords.random();
 
     Run(
-            Workload workload,
+            Split split,
+            WebServers webServers,
             Workspace workspace,
             Testbed testbed,
             LoadGenerator load,
@@ -77,7 +86,9 @@ final class Run {
             Consumer<String> progress) {
         this.options = options;
         declaredOutages = new DeclaredOutages(options.outages);
-        this.workload = workload;
+        this.split = split;
+        this.webServers = webServers;
+        workload = split.binary;
         this.workspace = workspace;
         this.testbed = testbed;
         this.load = load;
@@ -89,7 +100,9 @@ final class Run {
     record Result(Report report, OptionalLong firstWrongRecord) {}
 
     Result perform(String operatorPassword, Setup setup) throws Exception {
-        try (Checker checker = new Checker(workspace.evidence(), workload.audience() > 0, workload.accounts());
+        AnswerCheck answers = new AnswerCheck(split);
+        try (Checker checker = new Checker(workspace.evidence(), workload.audience() > 0, workload.accounts())
+                        .showingAllTo(answers);
                 SequenceCopy sequence = new SequenceCopy(this::peerNetwork, relays(), workspace.sequence(), checker)) {
             Observations seen = trade(operatorPassword, sequence);
             Summary.ofPhases(new Figures(timeline, seen.measurements()).phases())
@@ -99,6 +112,7 @@ final class Run {
             progress.accept(
                     String.format("checking %,d records", seen.evidence().drainedThrough()));
             Verdict verdict = judge(checker, sequence, seen);
+            answers.judge(load.recordings(), seen.evidence().outages(), testbed.findings());
             return new Result(seen.report(workload, setup, testbed, verdict), verdict.firstWrongRecord());
         }
     }
@@ -128,7 +142,7 @@ final class Run {
             new Opening(workload, passwords, operator).open();
             try (IndexFeed index = new IndexFeed(
                     workload, connect(Market.PRICE_FEED_SESSION, passwords.of(Market.PRICE_FEED_SESSION)))) {
-                long recordedAfter = prepare(faults);
+                long recordedAfter = prepare(faults, webServers.start(passwords, operator));
 
                 if (!options.checkMeanwhile) {
                     sequence.suspendChecking();
@@ -137,6 +151,7 @@ final class Run {
                 long startNanos = awaitStart();
                 progress.accept("trading for " + workload.seconds() + " s");
                 index.startTimeline(startNanos);
+                webServers.measure(timeline, startNanos);
                 monitor.startCounting(nanos -> timeline.isMeasured(nanos - startNanos));
                 faults.schedule(startNanos, startNanos + timeline.endNanos());
                 var openings = PhaseOpenings.start(workload, operator, startNanos);
@@ -160,13 +175,22 @@ final class Run {
                 sequence.copyThrough(testbed.head());
                 Set<Integer> unrecorded = new HashSet<>(Set.of(Market.OPERATOR_SESSION, Market.PRICE_FEED_SESSION));
                 new OfflinePositions(workload).sessionIds().forEach(unrecorded::add);
+                unrecorded.addAll(split.sessionIds());
                 var outages = new ArrayList<>(faults.outages());
                 outages.addAll(declaredOutages.read());
                 var evidence =
                         new Evidence(load.recordings(), recordedAfter, drainedThrough, unrecorded, hashes, outages);
                 LagJudge lagJudge = faults.lagJudge(startNanos, declaredOutages);
                 return new Observations(
-                        evidence, measurements, monitor, faults, outcomes, lagJudge, startNanos, stolenMillis);
+                        evidence,
+                        measurements,
+                        monitor,
+                        faults,
+                        outcomes,
+                        lagJudge,
+                        startNanos,
+                        webServers.cores(),
+                        stolenMillis);
             }
         }
     }
@@ -184,10 +208,10 @@ final class Run {
     }
 
     /** Returns the number up to which the sequence is unrecorded history. */
-    private long prepare(Faults faults) throws Exception {
+    private long prepare(Faults faults, List<InetSocketAddress> webAddresses) throws Exception {
         faults.copyDisks();
-        progress.accept(String.format("connecting %,d sessions", workload.sessions()));
-        load.assign(workload, passwords, testbed.cluster().config());
+        progress.accept(String.format("connecting %,d sessions", split.whole.sessions()));
+        load.assign(split, passwords, testbed.cluster().config(), webAddresses);
         load.perform(Step.CONNECT, 0, PATIENCE);
         if (workload.offlinePositions() > 0) {
             progress.accept(String.format("opening %,d offline positions", workload.offlinePositions()));

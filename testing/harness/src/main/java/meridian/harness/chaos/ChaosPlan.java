@@ -10,6 +10,7 @@ import meridian.harness.workload.Fault.Target;
 import meridian.harness.workload.Marks;
 import meridian.harness.workload.Mix;
 import meridian.harness.workload.Phase;
+import meridian.harness.workload.Protocols;
 import meridian.harness.workload.Workload;
 
 /**
@@ -85,7 +86,26 @@ final class ChaosPlan {
         }
         faults.sort(Comparator.comparingDouble(Fault::atS));
         return new Workload(
-                "chaos-" + seed, seed, 200, 80, 12, 0.5, 4_000, 40, 0, 0, 0, 0, 0, 0, 0, 0, Marks.NONE, phases, faults);
+                "chaos-" + seed,
+                seed,
+                200,
+                80,
+                12,
+                0.5,
+                4_000,
+                40,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                Protocols.NONE,
+                Marks.NONE,
+                phases,
+                faults);
     }
 
     private Phase phase(double seconds, double rate, double priceMovePct, double slowReaderShare) {

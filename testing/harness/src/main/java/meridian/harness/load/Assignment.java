@@ -25,6 +25,7 @@ record Assignment(
         Workload workload,
         Passwords passwords,
         Map<NodeRole, List<Address>> services,
+        List<Address> webServers,
         Part part,
         Share share,
         int schedules,
@@ -34,7 +35,8 @@ record Assignment(
     enum Part {
         TRADERS,
         SUBSCRIBERS,
-        AUDIENCE
+        AUDIENCE,
+        PROTOCOLS
     }
 
     record Address(String host, int port) {}
@@ -49,6 +51,11 @@ record Assignment(
         } finally {
             Files.delete(file);
         }
+    }
+
+    InetSocketAddress webServer(int turn) {
+        Address server = webServers.get(turn % webServers.size());
+        return new InetSocketAddress(server.host(), server.port());
     }
 
     /** Starting at the given place, so that subscribers can spread themselves evenly. */

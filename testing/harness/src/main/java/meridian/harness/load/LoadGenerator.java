@@ -2,6 +2,7 @@ package meridian.harness.load;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -14,9 +15,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import meridian.harness.protocols.Split;
 import meridian.harness.traffic.Passwords;
 import meridian.harness.traffic.Share;
-import meridian.harness.workload.Workload;
 import meridian.operator.OperatorException;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Jvm;
@@ -62,6 +63,7 @@ public final class LoadGenerator implements AutoCloseable {
             int shares,
             int subscriberShares,
             int audienceShares,
+            int protocolShares,
             int sharesPerProcess,
             int remotePort,
             List<String> jvmFlags,
@@ -73,6 +75,7 @@ public final class LoadGenerator implements AutoCloseable {
         addJobs(Assignment.Part.TRADERS, shares);
         addJobs(Assignment.Part.SUBSCRIBERS, subscriberShares);
         addJobs(Assignment.Part.AUDIENCE, audienceShares);
+        addJobs(Assignment.Part.PROTOCOLS, protocolShares);
         this.schedules = schedules;
         this.remotePort = remotePort;
         this.evidence = evidence;
@@ -111,15 +114,12 @@ public final class LoadGenerator implements AutoCloseable {
         IntStream.range(0, shares).forEach(index -> jobs.add(new Job(part, new Share(index, shares))));
     }
 
-    public void assign(Workload workload, Passwords passwords, ClusterConfig cluster) throws IOException {
+    public void assign(Split split, Passwords passwords, ClusterConfig cluster, List<InetSocketAddress> webServers)
+            throws IOException {
         Map<NodeRole, List<Assignment.Address>> services = new EnumMap<>(NodeRole.class);
         for (NodeRole role : NodeRole.values()) {
             if (role.isServed()) {
-                services.put(
-                        role,
-                        cluster.serviceAddresses(role).stream()
-                                .map(address -> new Assignment.Address(address.getHostString(), address.getPort()))
-                                .toList());
+                services.put(role, addresses(cluster.serviceAddresses(role)));
             }
         }
         String certificate = cluster.keys().isEmpty()
@@ -131,9 +131,23 @@ public final class LoadGenerator implements AutoCloseable {
             String recording = remotePort == 0 ? recording(number).toString() : null;
             links.get(number)
                     .send(new Assignment(
-                            workload, passwords, services, job.part(), job.share(), schedules, recording, certificate));
+                            job.part() == Assignment.Part.PROTOCOLS ? split.whole : split.binary,
+                            passwords,
+                            services,
+                            addresses(webServers),
+                            job.part(),
+                            job.share(),
+                            schedules,
+                            recording,
+                            certificate));
         }
         door.close();
+    }
+
+    private static List<Assignment.Address> addresses(List<InetSocketAddress> servers) {
+        return servers.stream()
+                .map(address -> new Assignment.Address(address.getHostString(), address.getPort()))
+                .toList();
     }
 
     /** Every machine's first connection comes before any second, so that each part of the load is spread over the machines. */

@@ -120,6 +120,7 @@ public final class LoadProcess implements Subcommand {
             Load load = switch (assignment.part()) {
                 case TRADERS -> new Traders(assignment, network, recorder);
                 case SUBSCRIBERS -> new Subscribers(assignment, network, recorder);
+                case PROTOCOLS -> new ProtocolTraders(assignment, network, recording);
                 case AUDIENCE -> new Audience(assignment, network, recorder);
             };
             Queue<Command> commands = new ConcurrentLinkedQueue<>();

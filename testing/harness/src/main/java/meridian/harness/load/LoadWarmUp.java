@@ -17,6 +17,7 @@ import meridian.harness.traffic.Share;
 import meridian.harness.workload.Marks;
 import meridian.harness.workload.Mix;
 import meridian.harness.workload.Phase;
+import meridian.harness.workload.Protocols;
 import meridian.harness.workload.Workload;
 import meridian.operator.Roles;
 import meridian.operator.warmup.ScratchCluster;
@@ -70,6 +71,7 @@ final class LoadWarmUp {
             0,
             0,
             0,
+            Protocols.NONE,
             Marks.NONE,
             List.of(PHASE),
             List.of());
@@ -96,6 +98,7 @@ final class LoadWarmUp {
                     WORKLOAD,
                     passwords,
                     Map.of(NodeRole.GATEWAY, List.of(address)),
+                    List.of(),
                     Assignment.Part.TRADERS,
                     new Share(0, 1),
                     1,

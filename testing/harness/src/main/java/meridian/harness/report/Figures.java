@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import meridian.harness.fault.FaultOutcome;
 import meridian.harness.load.Measurements;
+import meridian.harness.protocols.Protocol;
 import meridian.harness.traffic.Timeline;
 import meridian.harness.workload.Fault;
 import org.HdrHistogram.Histogram;
@@ -107,6 +108,23 @@ public final class Figures {
 
     private static Report.Lag lag(Histogram lag) {
         return new Report.Lag(lag.getValueAtPercentile(50), lag.getValueAtPercentile(99), lag.getMaxValue());
+    }
+
+    /** Those other than the binary one that were used. */
+    public Map<String, Report.ProtocolResult> protocols() {
+        Map<String, Report.ProtocolResult> results = new TreeMap<>();
+        for (Protocol protocol : Protocol.values()) {
+            long answered = measurements.histogram(protocol.figure("latency")).getTotalCount();
+            if (answered > 0) {
+                results.put(
+                        protocol.label(),
+                        new Report.ProtocolResult(
+                                measurements.count(protocol.figure("sessions")),
+                                answered,
+                                lag(protocol.figure("latency"))));
+            }
+        }
+        return results;
     }
 
     public List<Report.PhaseResult> phases() {

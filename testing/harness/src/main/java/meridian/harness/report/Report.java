@@ -44,6 +44,7 @@ public record Report(
         LiquidationLag liquidationLagUs,
         Lag sendLatenessUs,
         List<PhaseResult> phases,
+        Map<String, ProtocolResult> protocols,
         List<FaultResult> faults,
         List<Fenced> fenced,
         List<Switch> switches,
@@ -67,6 +68,9 @@ public record Report(
             long shed,
             Latency latencyUs,
             Lag quietHalfLatencyUs) {}
+
+    /** @param answered in the measured phases */
+    public record ProtocolResult(long sessions, long answered, Lag latencyUs) {}
 
     public record FaultResult(
             String action,

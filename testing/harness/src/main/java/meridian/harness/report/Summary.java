@@ -108,6 +108,10 @@ public final class Summary {
                 "Lag           market data %s; drop copy %s; the generator's own %s%n",
                 lag(report.marketdataLagUs()), lag(report.dropcopyLagUs()), lag(report.sendLatenessUs()));
         out.format("Orders        %,d/s, %s%n", report.rateAchieved(), latency(report.latencyUs()));
+        report.protocols()
+                .forEach((name, result) -> out.format(
+                        "              by %s: %,d sessions, %,d answers, %s%n",
+                        name, result.sessions(), result.answered(), lag(result.latencyUs())));
         if (!report.faults().isEmpty()) {
             out.format("              between faults: %s%n", latency(report.latencyBetweenFaultsUs()));
         }

@@ -51,7 +51,7 @@ public final class Listings {
         long maxOpenInterest = budget / maxPrice;
         listing.instrumentId((short) instrumentId)
                 .kind(perpetual ? InstrumentKind.Perpetual : InstrumentKind.Spot)
-                .symbol("B" + instrumentId + (perpetual ? "-PERP" : "-EUR"))
+                .symbol(market.symbol(instrumentId))
                 .baseAssetId((short) market.baseAssetId(instrumentId))
                 .quoteAssetId((short) (perpetual ? Market.MARGIN_ASSET : Market.SPOT_QUOTE_ASSET))
                 .priceDecimals((short) 2)

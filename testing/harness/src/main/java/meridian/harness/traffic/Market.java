@@ -13,9 +13,9 @@ public final class Market {
     /** Not the margin asset, so that an account without margin to spare can still trade spot. */
     static final int SPOT_QUOTE_ASSET = 2;
 
-    static final long TICK = 5;
-    static final long LOT = 10;
-    static final int MEAN_ORDER_LOTS = 10;
+    public static final long TICK = 5;
+    public static final long LOT = 10;
+    public static final int MEAN_ORDER_LOTS = 10;
     static final int INITIAL_MARGIN_BPS = 500;
     static final int LEVERAGED_POSITION_LOTS = 100 * MEAN_ORDER_LOTS;
 
@@ -54,7 +54,7 @@ public final class Market {
     }
 
     /** Perpetuals are spread evenly over the busy and the quiet books. */
-    boolean isPerpetual(int instrumentId) {
+    public boolean isPerpetual(int instrumentId) {
         double share = workload.perpetualShare();
         return Math.round(instrumentId * share) > Math.round((instrumentId - 1) * share);
     }
@@ -66,6 +66,15 @@ public final class Market {
 
     int perpetuals() {
         return perpetualIds.length;
+    }
+
+    public String symbol(int instrumentId) {
+        return "B" + instrumentId + (isPerpetual(instrumentId) ? "-PERP" : "-EUR");
+    }
+
+    /** They are numbered from 1. */
+    public int assets() {
+        return SPOT_QUOTE_ASSET + baseAssets();
     }
 
     int baseAssets() {

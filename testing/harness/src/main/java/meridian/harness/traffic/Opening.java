@@ -61,7 +61,7 @@ public final class Opening {
     }
 
     public void open() {
-        int assets = Market.SPOT_QUOTE_ASSET + market.baseAssets();
+        int assets = market.assets();
         expect(operator.listAsset(Market.MARGIN_ASSET, "USD", QUOTE_DECIMALS));
         expect(operator.listAsset(Market.SPOT_QUOTE_ASSET, "EUR", QUOTE_DECIMALS));
         for (int assetId = Market.SPOT_QUOTE_ASSET + 1; assetId <= assets; assetId++) {

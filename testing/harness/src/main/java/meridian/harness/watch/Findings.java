@@ -22,7 +22,9 @@ public final class Findings {
         CLIENT_GAVE_UP,
         MARKETDATA_BEHIND,
         DROPCOPY_BEHIND,
-        RISK_BEHIND
+        RISK_BEHIND,
+        WRONG_ANSWER,
+        LATE_ANSWER
     }
 
     private final List<String> lines = new ArrayList<>();

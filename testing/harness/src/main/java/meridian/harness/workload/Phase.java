@@ -52,6 +52,43 @@ public record Phase(
         require(isShare(restingShare), "resting_share must be from 0 to 1");
     }
 
+    /** With a share of its requests. Without makers, its quotes are replaces. */
+    Phase part(double share, boolean hasMakers) {
+        Mix own = hasMakers
+                ? mix
+                : new Mix(
+                        mix.limit(),
+                        mix.cancel(),
+                        mix.replace() + mix.quote(),
+                        mix.ioc(),
+                        mix.fok(),
+                        mix.market(),
+                        mix.massCancel(),
+                        mix.close(),
+                        mix.stop(),
+                        0);
+        return new Phase(
+                seconds,
+                rate * share,
+                measured,
+                arrivals,
+                burstPeriodMs,
+                burstMs,
+                instrumentZipf,
+                sessionZipf,
+                own,
+                sweepLevels,
+                priceMovePct,
+                resendShare,
+                invalidShare,
+                reconnectsPerS,
+                slowReaderShare,
+                hasMakers ? makerShare : 0,
+                restingShare,
+                crowd,
+                tick);
+    }
+
     public long nanos() {
         return Math.round(seconds * 1e9);
     }

@@ -23,6 +23,7 @@ public record Workload(
         int offlinePositions,
         double leveragedShare,
         double tagShare,
+        Protocols protocols,
         @JsonProperty("pass") Marks marks,
         @JsonProperty("phase") List<Phase> phases,
         @JsonProperty("fault") List<Fault> faults) {
@@ -61,6 +62,51 @@ public record Workload(
         require(tagShare >= 0 && tagShare <= 1, "tag_share must be from 0 to 1");
         marks = marks == null ? Marks.NONE : marks;
         faults = faults == null ? List.of() : faults;
+        protocols = protocols == null ? Protocols.NONE : protocols;
+    }
+
+    /** The binary traders alone, who have so many of its sessions and such a share of its requests. */
+    public Workload part(int ownSessions, double share) {
+        return part(
+                seed,
+                ownSessions,
+                makers,
+                offlinePositions,
+                phases.stream().map(phase -> phase.part(share, true)).toList());
+    }
+
+    /** The same for another protocol's traders, with other random numbers. */
+    public Workload partWithoutMakers(int ownSessions, double share) {
+        return part(
+                seed + ownSessions + Double.hashCode(share),
+                ownSessions,
+                0,
+                0,
+                phases.stream().map(phase -> phase.part(share, false)).toList());
+    }
+
+    private Workload part(long ownSeed, int ownSessions, int ownMakers, int ownPositions, List<Phase> ownPhases) {
+        return new Workload(
+                name,
+                ownSeed,
+                ownSessions,
+                accounts,
+                instruments,
+                perpetualShare,
+                restingOrders,
+                bookLevels,
+                replicas,
+                historyMessages,
+                orderSubscribers,
+                levelSubscribers,
+                ownMakers,
+                ownPositions,
+                leveragedShare,
+                tagShare,
+                Protocols.NONE,
+                marks,
+                ownPhases,
+                faults);
     }
 
     /** The subscribers besides those that follow every book. */

@@ -55,6 +55,35 @@ class BenchTest {
             """;
 
     @Test
+    void everyAnswerByTheWebAndFixIsTheModels(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws Exception {
+        String shares =
+                "protocols = { web_sessions = 0.5, web_requests = 0.3, rest_sessions = 0.2, fix_sessions = 0.25, fix_requests = 0.3 }\n";
+        Path workload = Files.writeString(
+                directory.resolve("mixed.toml"),
+                shares + WORKLOAD.substring(0, WORKLOAD.indexOf("[[fault]]")).replace("rate = 300", "rate = 40"));
+        Path json = directory.resolve("mixed.json");
+
+        Main.commandLine()
+                .execute(
+                        "bench",
+                        workload.toString(),
+                        "--report=" + json,
+                        "--cores=2",
+                        "--data=" + directory.resolve("data"));
+
+        JsonNode report = new ObjectMapper().readTree(json.toFile());
+        // These traders give up when a server sends them elsewhere, as it does once the machine has held it up for
+        // seconds.
+        boolean wasHeldUp = !TIMED && report.get("violation_counts").toString().matches(".*(LATE|BEHIND).*");
+        assertThat(report.get("violation_counts").fieldNames())
+                .toIterable()
+                .as(report.get("violations").toString())
+                .allMatch(kind -> wasHeldUp && kind.matches(KINDS_OF_LATENESS + "|LATE_ANSWER|CLIENT_GAVE_UP"));
+        assertThat(report.get("protocols").fieldNames()).toIterable().containsExactly("fix", "rest", "websocket");
+    }
+
+    @Test
     void everyPromiseHoldsThroughTheLossOfTheLeader(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
             throws Exception {
         Path workload = Files.writeString(directory.resolve("smoke.toml"), WORKLOAD);

@@ -10,6 +10,7 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import meridian.protocol.Channel;
+import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.reference.check.Expected.Stream;
@@ -36,6 +37,8 @@ public final class Checker implements RecordHandler, AutoCloseable {
     private final Exchange model;
     private final HealthWatch health;
     private final Feeder feeder;
+    private OutputHandler onlooker = OutputHandler.NOBODY;
+    private RecordHandler recordsOnlooker;
     private long lastSequence;
     private long lastTimeNanos;
 
@@ -62,6 +65,14 @@ public final class Checker implements RecordHandler, AutoCloseable {
     private void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
         conveyor.onOutput(channel, key, number, message, offset, length);
         health.onOutput(channel, key, number, message, offset, length);
+        onlooker.onOutput(channel, key, number, message, offset, length);
+    }
+
+    /** For a check of sessions that have no recording. It gets each record, and some records later the model's output for it. */
+    public <T extends RecordHandler & OutputHandler> Checker showingAllTo(T check) {
+        recordsOnlooker = check;
+        onlooker = check;
+        return this;
     }
 
     /** Where an operator may have rejected a record, show the sequence to this first, on any one thread. */
@@ -96,6 +107,9 @@ public final class Checker implements RecordHandler, AutoCloseable {
         lastTimeNanos = timeNanos;
         if (kind == RecordKind.REQUEST) {
             conveyor.onRequest(sequence, writerId, payload, offset, length);
+        }
+        if (recordsOnlooker != null) {
+            recordsOnlooker.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
         }
         feeder.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
     }
