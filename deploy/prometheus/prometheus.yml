@@ -24,3 +24,6 @@ scrape_configs:
   # 'meridian backup --continuous --metrics 10.0.0.3:7390'. It shows nothing but two ages.
   - job_name: meridian-backup
     static_configs: [{targets: ["10.0.0.3:7390"]}]
+  # 'meridian web --metrics 10.0.0.4:7391'.
+  - job_name: meridian-web
+    static_configs: [{targets: ["10.0.0.4:7391"]}]

@@ -3,17 +3,18 @@
 from concurrent.futures import ThreadPoolExecutor
 from venue import *
 
-SCENES = [(mode, int(clients), [int(rate) for rate in rates]) for mode, clients, *rates in (word.split(":") for word in sys.argv[1:] if "=" not in word)]
+SCENES = [(mode, int(clients), [int(rate) for rate in rates], server)
+          for scene, _, server in (word.partition("@") for word in sys.argv[1:] if "=" not in word) for mode, clients, *rates in [scene.split(":")]]
 SECONDS, WARM = (int(OPTIONS.get(name, usual)) for name, usual in (("seconds", 5), ("warm", 10)))
-LOADS = 4
+LOADS = len(LOAD)
 
 
 def connect(venue, mode, ports, subject, clients, **options):
-    each, began = clients // LOADS, time.time()
+    each, before, began = clients // LOADS, venue.times(), time.time()
     with ThreadPoolExecutor(LOADS) as threads:
         loads = list(threads.map(lambda n: Load(venue, mode, ports, links=each, first=n * each, tls=1, **options), range(LOADS)))
     seconds, ready = time.time() - began, sum(load.connected["open"] for load in loads)
-    say(f"{mode} {ready}/{clients} in at {ready / seconds:.0f}/s", errors(load.connected for load in loads))
+    say(f"{mode} {ready}/{clients} in at {ready / seconds:.0f}/s {spent(venue.times() - before, subject) * 1e6 / max(1, ready):.0f} us", errors(load.connected for load in loads))
     return loads
 
 
@@ -25,7 +26,7 @@ def spent(used, subject):
 def errors(reports):
     found = collections.Counter()
     for report in reports:
-        found.update({text[:30]: count for text, count in report["errors"].items()})
+        found.update({text[:80]: count for text, count in report["errors"].items()})
     return dict(found.most_common(1)) or ""
 
 
@@ -42,7 +43,7 @@ def profile(venue, subject, *words):
 def measure(venue, title, subject, loads, others=()):
     time.sleep(1)
     if "profiler" in OPTIONS:
-        profile(venue, OPTIONS.get("of", subject), "start", "event=cpu", "interval=2ms")
+        profile(venue, OPTIONS.get("of", subject), "start", "threads", "event=cpu", "interval=2ms")
     for load in (*loads, *others):
         load.tell("reset")
     before, began = venue.times(loads), time.time()
@@ -89,11 +90,14 @@ def start_fix(venue):
 
 
 # A FIX session that resets its numbers is sent its last reports again, which the load would take for answers.
-assert sum(mode == "fix" for mode, _, _ in SCENES) <= 1, "a run has at most one scene of FIX"
-with Venue(max(clients for _, clients, _ in SCENES), tls=True) as venue:
-    for mode, clients, rates in SCENES:
+assert sum(mode == "fix" for mode, *_ in SCENES) <= 1, "a run has at most one scene of FIX"
+with Venue(max(clients for _, clients, *_ in SCENES), tls=True) as venue:
+    for mode, clients, rates, server in SCENES:
         subject = "fix" if mode == "fix" else "web"
-        if subject not in venue.processes:
+        if server:
+            say(server)
+            OPTIONS["web"] = server
+        if server or subject not in venue.processes:
             start_fix(venue) if mode == "fix" else venue.web(https=True)
         if mode == "fix":
             senders = loads = connect(venue, mode, venue.ports["clearing"][:1], subject, clients, window=8)

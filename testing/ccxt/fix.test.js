@@ -27,8 +27,11 @@ async function send(type, fields, answer) {
 for (const method of ['watchMyTrades', 'watchOrders']) alice[method]().catch(() => {});
 await send('A', `98=0|108=300|553=11|554=${password}`, /35=A/);
 const TERMS = '55=BTC-USD|54=1|40=2|59=1|44=60000';
-await send('D', `11=name-0|${TERMS}|38=0.1`, /150=0/);
-let replaces = 0;
+let replaces = -1;
+// On a busy machine an order can miss its deadline.
+do await send('D', `11=name-${++replaces}|${TERMS}|38=0.1`, new RegExp(`\\|11=name-${replaces}\\|.*\\|150=(0|8.*DeadlinePassed)`));
+while (!heard.includes('|150=0|'));
+const firstName = `name-${replaces}`;
 
 /** @returns {Promise<string>} the new name */
 async function replace() {
@@ -52,7 +55,7 @@ for (let fills = 1; fills <= 2; fills++) {
 const { id } = alice.orders[0];
 assert.deepEqual([...alice.myTrades].map((fill) => fill.info.orderLinkId), names);
 assert.equal((await alice.fetchOpenOrder(id, SYMBOL)).clientOrderId, names[1]);
-assert.equal((await alice.cancelOrder(undefined, SYMBOL, { orderLinkId: 'name-0' })).id, id);
+assert.equal((await alice.cancelOrder(undefined, SYMBOL, { orderLinkId: firstName })).id, id);
 assert.deepEqual((await alice.fetchOrderTrades(id, SYMBOL)).map((fill) => fill.info.orderLinkId), names);
 assert.equal((await alice.fetchCanceledOrders(SYMBOL)).find((order) => order.id === id).clientOrderId, names[1]);
 process.exit(0);

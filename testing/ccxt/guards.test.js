@@ -1,6 +1,8 @@
 // A revocation reaches every door, and nobody uses up the server or another key's share of it.
 import assert from 'node:assert/strict';
 import { once } from 'node:events';
+import { connect, createServer } from 'node:net';
+import { text } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
 import WebSocket from 'ws';
 import { newReader, newTrader, place, play, tradeSocket } from './scenes.js';
@@ -83,4 +85,27 @@ async function everyFrameCountsAsARequest() {
   server.kill();
 }
 
-await play(anAuthServesOnlyTheAddressThatUsedItFirst, aRevokedKeyLosesItsSocketForOrders, aRevokedKeyReadsNothingLater, anAccountsKeysLeaveRoomForEachOther, everyFrameCountsAsARequest);
+async function eachClientOfAProxyHasItsOwnAllowanceAndTheOperatorSeesRefusals() {
+  const free = createServer().listen(0, '127.0.0.1');
+  await once(free, 'listening');
+  const metrics = `127.0.0.1:${free.address().port}`;
+  await once(free.close(), 'close');
+  const server = await startWebServer([...webCommand, '--requests-per-second=1', '--proxy=127.0.0.0/24', `--metrics=${metrics}`], '/health');
+  const statusFor = async (client) => (await fetch(`${server.url}/v5/market/time`, { headers: { 'X-Forwarded-For': client } })).status;
+  await eventually(async () => assert.ok((await Promise.all(Array(10).fill('192.0.2.1').map(statusFor))).includes(429)));
+  assert.notEqual(await statusFor('192.0.2.2'), 429);
+  assert.match(await (await fetch(`http://${metrics}/metrics`)).text(), /^meridian_web_limited_total [1-9]/m);
+  server.kill();
+}
+
+/** The first waits for the history, and the last is no HTTP. */
+async function requestsThatAreSentTogetherAreAnsweredInOrder() {
+  const socket = connect(new URL(url).port, '127.0.0.1');
+  const get = (path) => `GET /v5/market/${path} HTTP/1.1\r\nHost: web\r\n\r\n`;
+  socket.write(`${get('recent-trade?category=spot&symbol=BTC-USD')}${get('orderbook')}${get('tickers?category=none')}?\r\n\r\n`);
+  const answers = (await text(socket)).split('HTTP/1.1 ').slice(1);
+  assert.equal(answers.length, 4);
+  [/^200.*"list"|^503/s, /category is missing/, /category must be/, /^400/].forEach((form, place) => assert.match(answers[place], form));
+}
+
+await play(eachClientOfAProxyHasItsOwnAllowanceAndTheOperatorSeesRefusals, requestsThatAreSentTogetherAreAnsweredInOrder, anAuthServesOnlyTheAddressThatUsedItFirst, aRevokedKeyLosesItsSocketForOrders, aRevokedKeyReadsNothingLater, anAccountsKeysLeaveRoomForEachOther, everyFrameCountsAsARequest);

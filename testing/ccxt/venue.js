@@ -44,14 +44,14 @@ export async function connect({ key, secret }, server = url) {
 }
 
 /** @param {string[]} command @returns {Promise<{url: string, kill: () => void}>} */
-export async function startWebServer(command = webCommand) {
+export async function startWebServer(command = webCommand, probe = '/v5/market/time') {
   const server = spawn(command[0], command.slice(1), { stdio: ['ignore', 'pipe', 'inherit'] });
   const kill = () => server.kill('SIGKILL');
   process.on('exit', kill);
   const address = await new Promise((resolve) =>
     createInterface({ input: server.stdout }).on('line', (line) => (line.startsWith('Serving ') ? resolve(line.split(' ')[1]) : console.log(line))),
   );
-  await eventually(async () => (await fetch(`${address}/v5/market/time`)).json());
+  await eventually(async () => (await fetch(address + probe)).json());
   return { url: address, kill };
 }
 

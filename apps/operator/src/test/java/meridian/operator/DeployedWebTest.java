@@ -10,12 +10,14 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import meridian.history.sql.Database;
 import meridian.history.sql.Sql;
@@ -24,6 +26,8 @@ import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.platform.Keys;
 import meridian.platform.config.DatabaseFile;
+import meridian.platform.net.Pem;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -31,6 +35,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DeployedWebTest {
     private static final Path AUTHORITY = Path.of("keys/authorities/nodes.pem");
 
+    private static final String CERTIFICATE = "web.pem";
+    private static final String KEY = "web.key";
     private static final String UPGRADE =
             "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n";
 
@@ -54,12 +60,15 @@ class DeployedWebTest {
                 Shell.succeed(venue, "up");
                 Shell.succeed(venue, "await-ready history-1");
                 makeReader(venue);
+                Files.copy(identity.certificate(), home.resolve(CERTIFICATE));
+                Files.copy(identity.privateKey(), home.resolve(KEY));
                 trade(
                         venue,
                         Ccxt.webCommand(
                                 install(venue),
-                                "--certificate=" + identity.certificate(),
-                                "--key=" + identity.privateKey()));
+                                "--certificate=" + home.resolve(CERTIFICATE),
+                                "--key=" + home.resolve(KEY)),
+                        cluster.config().keys().orElseThrow().node("relay-1"));
             }
         } finally {
             Shell.on(venue, "down --erase");
@@ -98,8 +107,7 @@ class DeployedWebTest {
         return server;
     }
 
-    /** As Python's asyncio does, it ends TLS and keeps TCP open until the server has closed. */
-    private static String answerUntilClosed(Path venue, URI url, String path, String headers) throws Exception {
+    private static SSLContext trusting(Path venue) throws Exception {
         KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
         trusted.load(null, null);
         try (InputStream pem = Files.newInputStream(venue.resolve(AUTHORITY))) {
@@ -110,6 +118,42 @@ class DeployedWebTest {
         trust.init(trusted);
         SSLContext context = SSLContext.getInstance("TLSv1.3");
         context.init(null, trust.getTrustManagers(), null);
+        return context;
+    }
+
+    /** A renewal writes one file before the other. */
+    private void renewCertificate(Path venue, URI url, Keys.Identity next) throws Exception {
+        Certificate old = certificateAt(venue, url);
+        Files.write(home.resolve(CERTIFICATE), Files.readAllBytes(next.certificate()));
+        awaitInLog(venue, "the key is not the certificate's");
+        assertThat(certificateAt(venue, url)).isEqualTo(old);
+
+        Files.write(home.resolve(KEY), Files.readAllBytes(next.privateKey()));
+        awaitInLog(venue, "new connections get the certificate");
+        assertThat(certificateAt(venue, url))
+                .isEqualTo(Pem.certificates(next.certificate()).get(0));
+    }
+
+    private static void awaitInLog(Path venue, String words) {
+        Await.until(
+                words,
+                Duration.ofMinutes(1),
+                () -> Await.unless(
+                        Assertions.contentOf(venue.resolve("logs/web.log").toFile())
+                                .contains(words),
+                        "it is not in the log"));
+    }
+
+    private static Certificate certificateAt(Path venue, URI url) throws Exception {
+        try (SSLSocket tls =
+                (SSLSocket) trusting(venue).getSocketFactory().createSocket(url.getHost(), url.getPort())) {
+            return tls.getSession().getPeerCertificates()[0];
+        }
+    }
+
+    /** As Python's asyncio does, it ends TLS and keeps TCP open until the server has closed. */
+    private static String answerUntilClosed(Path venue, URI url, String path, String headers) throws Exception {
+        SSLContext context = trusting(venue);
         try (Socket tcp = new Socket(url.getHost(), url.getPort())) {
             tcp.setSoTimeout(CLOSING_MILLIS);
             Socket tls = context.getSocketFactory().createSocket(tcp, url.getHost(), url.getPort(), false);
@@ -123,7 +167,7 @@ class DeployedWebTest {
         }
     }
 
-    private void trade(Path venue, List<String> webCommand) throws Exception {
+    private void trade(Path venue, List<String> webCommand, Keys.Identity renewed) throws Exception {
         Path address = home.resolve("address");
         Process server = new ProcessBuilder(Stream.concat(webCommand.stream(), Stream.of("--address-file=" + address))
                         .toList())
@@ -143,6 +187,7 @@ class DeployedWebTest {
                     .startsWith("HTTP/1.1 ");
             assertThat(answerUntilClosed(venue, url, "/v5/public/spot", UPGRADE))
                     .startsWith("HTTP/1.1 101");
+            renewCertificate(venue, url, renewed);
             ccxt.run("private.test.js");
             ccxt.run("public.test.js");
         } finally {

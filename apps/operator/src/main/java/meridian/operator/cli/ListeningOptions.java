@@ -40,6 +40,14 @@ public final class ListeningOptions {
         return address;
     }
 
+    public static InetSocketAddress metricsAddress(String text) {
+        int colon = text.lastIndexOf(':');
+        if (!text.matches(".+:[1-9]\\d{0,4}") || Integer.parseInt(text.substring(colon + 1)) > Character.MAX_VALUE) {
+            throw new OperatorException("--metrics must look like 10.0.0.1:7390");
+        }
+        return new InetSocketAddress(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
+    }
+
     public Optional<Keys.Identity> identity() {
         return Optional.ofNullable(certificate).map(file -> new Keys.Identity(file, key));
     }

@@ -15,6 +15,7 @@ public final class DutyLoop implements Runnable, Executor {
     private final ClientNetwork network;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final Timetable timetable = new Timetable(System.nanoTime());
+    private volatile Thread thread;
     private volatile boolean isStopped;
 
     public DutyLoop(ClientNetwork network) {
@@ -24,7 +25,9 @@ public final class DutyLoop implements Runnable, Executor {
     @Override
     public void execute(Runnable task) {
         tasks.add(task);
-        network.wakeUp();
+        if (Thread.currentThread() != thread) {
+            network.wakeUp();
+        }
     }
 
     public void stop() {
@@ -55,6 +58,7 @@ public final class DutyLoop implements Runnable, Executor {
     /** Until it is stopped or interrupted. It then closes the duties and the network. */
     @Override
     public void run() {
+        thread = Thread.currentThread();
         try (network) {
             try {
                 while (!isStopped && !Thread.currentThread().isInterrupted()) {
@@ -73,6 +77,6 @@ public final class DutyLoop implements Runnable, Executor {
         }
         long nowNanos = System.nanoTime();
         timetable.doWork(nowNanos);
-        network.poll(done == TASKS_PER_CYCLE || isStopped ? 0 : timetable.idleNanos(nowNanos));
+        network.poll(tasks.isEmpty() && !isStopped ? timetable.idleNanos(nowNanos) : 0);
     }
 }

@@ -1,10 +1,6 @@
 package meridian.frontend.web;
 
-import io.vertx.core.Context;
-import io.vertx.core.Vertx;
-import io.vertx.core.http.ServerWebSocket;
 import io.vertx.core.json.JsonObject;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +17,7 @@ final class AccountSubscriber extends Conversation implements AccountStream.List
             Pattern.compile("(order|execution)(\\.spot|\\.linear)?|position(\\.linear)?|wallet");
 
     private final PrivateApi api;
-    private final Context context = Vertx.currentContext();
+    private final ServerThread thread;
     private final Set<String> topics = ConcurrentHashMap.newKeySet();
 
     /** Null until it has signed. */
@@ -30,17 +26,18 @@ final class AccountSubscriber extends Conversation implements AccountStream.List
     /** Until the stream has begun: the answer to its auth, and then those that must not overtake that. */
     private final List<JsonObject> heldAnswers = new ArrayList<>();
 
-    AccountSubscriber(ServerWebSocket socket, Caller caller, PrivateApi api) {
-        super(socket, caller, MOST_UNSENT_BYTES);
+    AccountSubscriber(Program program, Caller caller, PrivateApi api, ServerThread thread) {
+        super(program, caller, MOST_UNSENT_BYTES);
+        this.thread = thread;
         this.api = api;
     }
 
     @Override
-    void answer(String text) {
+    void answer(byte[] text) {
         JsonObject answer = JsonObject.of("success", true, "ret_msg", "");
         boolean wasSignedIn = key != null;
         try {
-            JsonObject request = JsonText.object(text.getBytes(StandardCharsets.UTF_8));
+            JsonObject request = JsonText.object(text);
             String operation = String.valueOf(request.getValue("op"));
             answer.put("op", operation).put("req_id", Objects.toString(request.getValue("req_id"), ""));
             switch (operation) {
@@ -56,7 +53,7 @@ final class AccountSubscriber extends Conversation implements AccountStream.List
         if (!heldAnswers.isEmpty() || (key != null && !wasSignedIn)) {
             heldAnswers.add(answer);
         } else {
-            send(answer.encode());
+            send(answer);
         }
     }
 
@@ -75,8 +72,8 @@ final class AccountSubscriber extends Conversation implements AccountStream.List
             onEnded(lost);
             return;
         }
-        context.runOnContext(turn -> {
-            heldAnswers.forEach(answer -> send(answer.encode()));
+        thread.call(() -> {
+            heldAnswers.forEach(this::send);
             heldAnswers.clear();
         });
     }
@@ -88,7 +85,7 @@ final class AccountSubscriber extends Conversation implements AccountStream.List
 
     @Override
     public void onMessage(String message) {
-        context.runOnContext(turn -> {
+        thread.call(() -> {
             if (heldAnswers.isEmpty()) {
                 send(message);
             }
@@ -97,9 +94,9 @@ final class AccountSubscriber extends Conversation implements AccountStream.List
 
     @Override
     public void onEnded(Refusal reason) {
-        context.runOnContext(turn -> {
+        thread.call(() -> {
             if (!heldAnswers.isEmpty() && reason.retCode != Refusal.NO_CODE) {
-                send(refuse(heldAnswers.get(0), reason).encode());
+                send(refuse(heldAnswers.get(0), reason));
             }
             close(reason.getMessage());
         });

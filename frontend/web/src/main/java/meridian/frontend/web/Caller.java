@@ -1,6 +1,6 @@
 package meridian.frontend.web;
 
-import io.vertx.core.MultiMap;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -15,8 +15,8 @@ final class Caller {
     /** An answer costs one more request for each so many bytes. */
     private static final int BYTES_PER_REQUEST = 16 << 10;
 
-    /** Guarded by {@link Callers}. */
-    int connections;
+    /** Only {@link Callers} changes it, under its lock. */
+    volatile int connections;
 
     private final String who;
     private final int requestsPerSecond;
@@ -40,7 +40,7 @@ final class Caller {
     }
 
     /** Bybit's headers count by the second, so they leave out what has been saved up for a burst. */
-    synchronized void tellLimit(MultiMap headers) {
+    synchronized void tellLimit(HttpHeaders headers) {
         long leftNanos = Math.min(allowance.leftNanos(System.nanoTime()), TimeUnit.SECONDS.toNanos(1));
         headers.set("X-Bapi-Limit", Integer.toString(requestsPerSecond))
                 .set(

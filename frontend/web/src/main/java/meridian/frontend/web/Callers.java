@@ -1,7 +1,9 @@
 package meridian.frontend.web;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.handler.codec.http.HttpRequest;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -10,51 +12,139 @@ final class Callers {
     /** As many as the heap holds, each with a private stream. */
     private static final int MOST_CONNECTIONS = 60_000;
 
-    /** For the connections to the venue and the history. */
+    /** For the connections to the venue and the history, and for the spare ones. */
     private static final int SPARE_FILES = 1_000;
 
     private static final int MOST_WAITING_FOR_HISTORY = 16;
 
-    /** So many beyond an address's limit are kept until they can be told why they are not served. */
-    private static final int SPARE_CONNECTIONS = 8;
+    /** So many beyond a limit are kept until they can be told why they are not served. */
+    private static final int SPARE_FOR_AN_ADDRESS = 8;
 
-    private final WebSettings settings;
-    private final Map<String, Caller> byAddress = new HashMap<>();
-    private final long mostConnections = Math.min(MOST_CONNECTIONS, fileLimit() - SPARE_FILES);
-    private int connections;
+    private static final int SPARE_FOR_THE_SERVER = 200;
 
-    Callers(WebSettings settings) {
-        this.settings = settings;
+    /** What one connection counts for. It belongs to that connection's thread. */
+    final class Place {
+        private final InetAddress peer;
+        private final boolean isSpare;
+        private final boolean isProxys;
+        private String address;
+
+        /** A proxy's connection counts against a client only during that client's request, or as its WebSocket. */
+        private Caller caller;
+
+        private Place(InetAddress peer, boolean isSpare) {
+            this.peer = peer;
+            this.isSpare = isSpare;
+            isProxys = proxies.includes(peer);
+            address = peer.getHostAddress();
+        }
+
+        /** @param isOwn whether a proxy may ask it for itself */
+        Request admit(HttpRequest head, boolean isOwn) {
+            if (isSpare) {
+                throw Refusal.unavailable("this server has its " + mostConnections + " connections"
+                        + (mostConnections < MOST_CONNECTIONS ? ", which is what its limit on open files allows" : "")
+                        + "; try another");
+            }
+            if (isProxys) {
+                address = (isOwn ? peer : proxies.clientOf(head.headers())).getHostAddress();
+                caller = join(address);
+            }
+            if (caller == null || caller.connections > connectionsPerAddress) {
+                throw Refusal.tooMany("an address may have " + connectionsPerAddress + " connections");
+            }
+            return Request.of(head, caller, address);
+        }
+
+        void onAnswered() {
+            if (isProxys) {
+                part(this);
+            }
+        }
+
+        void leave() {
+            synchronized (Callers.this) {
+                part(this);
+                connections--;
+            }
+        }
+
+        boolean isSpare() {
+            return isSpare;
+        }
+
+        boolean isAmongFirst(int ofItsAddress) {
+            return caller != null && caller.connections <= ofItsAddress;
+        }
+
+        int hashOfAddress() {
+            return peer.hashCode();
+        }
     }
 
-    private static long fileLimit() {
+    private final int requestsPerSecond;
+    private final int connectionsPerAddress;
+    private final Proxies proxies;
+    private final long mostConnections;
+    private final Map<String, Caller> byAddress = new HashMap<>();
+    private int connections;
+    private long turnedAway;
+
+    Callers(int requestsPerSecond, int connectionsPerAddress, Proxies proxies, long mostFiles) {
+        this.requestsPerSecond = requestsPerSecond;
+        this.connectionsPerAddress = connectionsPerAddress;
+        this.proxies = proxies;
+        mostConnections = Math.min(MOST_CONNECTIONS, mostFiles - SPARE_FILES);
+    }
+
+    static long fileLimit() {
         return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()
                 : Long.MAX_VALUE;
     }
 
-    /** Null if there is no room for it. */
-    synchronized Caller onConnected(String address) {
-        if (connections >= mostConnections) {
-            return null;
+    /** Null if there is no room even to tell it so. */
+    synchronized Place onConnected(InetAddress peer) {
+        Place place = new Place(peer, connections >= mostConnections);
+        boolean isKept = connections < mostConnections + SPARE_FOR_THE_SERVER;
+        if (isKept && !place.isProxys) {
+            place.caller = join(place.address);
+            isKept = place.caller != null;
         }
+        turnedAway += place.isSpare ? 1 : 0;
+        connections += isKept ? 1 : 0;
+        return isKept ? place : null;
+    }
+
+    /** Null if the address has no spare connection left. */
+    private synchronized Caller join(String address) {
         Caller caller = byAddress.computeIfAbsent(
-                address, absent -> new Caller("an address", settings.requestsPerSecond(), MOST_WAITING_FOR_HISTORY));
-        if (caller.connections >= settings.connectionsPerAddress() + SPARE_CONNECTIONS) {
+                address, absent -> new Caller("an address", requestsPerSecond, MOST_WAITING_FOR_HISTORY));
+        if (caller.connections >= connectionsPerAddress + SPARE_FOR_AN_ADDRESS) {
             return null;
         }
-        caller.connections++;
-        connections++;
+        caller.connections = caller.connections + 1;
         return caller;
     }
 
-    synchronized boolean hasTooMany(Caller caller) {
-        return caller.connections > settings.connectionsPerAddress();
+    private synchronized void part(Place place) {
+        if (place.caller != null) {
+            place.caller.connections = place.caller.connections - 1;
+            place.caller = null;
+        }
     }
 
-    synchronized void onClosed(Caller caller) {
-        caller.connections--;
-        connections--;
+    synchronized int connections() {
+        return connections;
+    }
+
+    long mostConnections() {
+        return mostConnections;
+    }
+
+    /** Those that came while the server was full. */
+    synchronized long turnedAway() {
+        return turnedAway;
     }
 
     synchronized void forgetIdleOnes() {

@@ -36,6 +36,11 @@ record Endpoints(Markets markets, LiveBooks books, Tickers tickers, HistoryAcces
         };
     }
 
+    /** Whether it has every book. */
+    boolean isReady() {
+        return markets.isCurrent() && markets.lastKnown().stream().allMatch(market -> books.find(market.id()) != null);
+    }
+
     private JsonObject time() {
         long nanos = markets.venueNanos();
         return JsonObject.of(

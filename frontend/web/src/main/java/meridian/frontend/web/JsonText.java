@@ -5,9 +5,12 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 
 /** Reads JSON with every number and flag as the text that was sent, so that no amount passes through a double. */
 final class JsonText {
@@ -32,6 +35,10 @@ final class JsonText {
         } catch (IOException e) {
             throw Refusal.badParameter("that is not JSON, or it has a name twice");
         }
+    }
+
+    static ByteBuf bytes(JsonObject object) {
+        return Unpooled.wrappedBuffer(object.encode().getBytes(StandardCharsets.UTF_8));
     }
 
     private static Object value(JsonParser parser) throws IOException {

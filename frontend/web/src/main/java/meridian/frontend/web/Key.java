@@ -32,6 +32,7 @@ final class Key {
     private volatile boolean isLoggedIn;
     private volatile boolean isAdmitted;
     private volatile Ids ids;
+    private ServerThread home;
 
     Key(ApiKey name, MasterKey master, int ordersPerSecond) {
         this.name = name;
@@ -52,6 +53,17 @@ final class Key {
         String right = HexFormat.of().formatHex(signer.doFinal(payload));
         return MessageDigest.isEqual(
                 right.getBytes(StandardCharsets.UTF_8), signature.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Before any other thread sees it. */
+    Key settledOn(ServerThread thread) {
+        home = thread;
+        return this;
+    }
+
+    /** The thread that has its session and its stream. */
+    ServerThread home() {
+        return home;
     }
 
     ApiKey name() {

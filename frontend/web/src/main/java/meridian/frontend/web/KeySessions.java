@@ -1,12 +1,8 @@
 package meridian.frontend.web;
 
-import io.vertx.core.Context;
-import io.vertx.core.Vertx;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import meridian.client.Response;
 import meridian.client.shared.DutyLoop;
@@ -17,11 +13,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Sends each key's requests under its own session, so the venue numbers, limits and admits them as any trader's. */
 final class KeySessions {
     private final List<InetSocketAddress> gateways;
-    private final KeyThreads<Map<Key, Open>> threads;
 
-    KeySessions(List<DutyLoop> loops, List<InetSocketAddress> gateways) {
+    KeySessions(List<InetSocketAddress> gateways) {
         this.gateways = gateways;
-        threads = new KeyThreads<>(loops, HashMap::new);
     }
 
     /**
@@ -40,22 +34,19 @@ final class KeySessions {
         }
         List<CompletableFuture<Response>> outcomes = new ArrayList<>(requests.size());
         List<KeySession.Outcome> thens = new ArrayList<>(requests.size());
-        Context caller = Vertx.currentContext();
+        ServerThread caller = ServerThread.current();
         while (outcomes.size() < requests.size()) {
             CompletableFuture<Response> outcome = new CompletableFuture<>();
             KeySession.Outcome complete = completing(outcome);
             outcomes.add(outcome);
             thens.add(
-                    caller == null
+                    caller == null || caller == key.home()
                             ? complete
-                            : (response, refusal) -> caller.runOnContext(turn -> complete.accept(response, refusal)));
+                            : (response, refusal) -> caller.execute(() -> complete.accept(response, refusal)));
         }
-        threads.execute(key, (loop, sessions) -> {
-            Open open = sessions.get(key);
-            if (open == null) {
-                open = new Open(key, loop, sessions);
-                sessions.put(key, open);
-            }
+        // Even on that thread it joins the queue, or it could overtake a request that had to wait for a query.
+        key.home().duties.execute(() -> {
+            Open open = key.home().sessions.computeIfAbsent(key, Open::new);
             open.session.submit(requests, timeline, receivedNanos, thens);
             open.entry.attend();
         });
@@ -72,18 +63,19 @@ final class KeySessions {
         };
     }
 
-    private final class Open {
+    final class Open {
         final KeySession session;
         final Timetable.Entry entry;
 
-        Open(Key key, DutyLoop loop, Map<Key, Open> sessions) {
+        Open(Key key) {
+            DutyLoop loop = key.home().duties;
             session = new KeySession(
                     key,
                     loop.network(),
                     Clock.SYSTEM,
                     gateways,
                     this::attend,
-                    () -> sessions.remove(key).entry.remove());
+                    () -> key.home().sessions.remove(key).entry.remove());
             entry = loop.add(session);
         }
 

@@ -1,18 +1,18 @@
 package meridian.frontend.web;
 
-import io.vertx.core.MultiMap;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import meridian.client.keys.ApiKey;
 import meridian.client.keys.MasterKey;
 
-/** Checks signatures. It remembers only keys that have signed something, so strangers cannot fill it. For any thread. */
+/** Checks signatures. It remembers only keys that have signed something, so strangers cannot fill it. For any of the server's threads. */
 final class Keyring {
     static final String TIMESTAMP = "X-BAPI-TIMESTAMP";
     static final String WINDOW = "X-BAPI-RECV-WINDOW";
@@ -42,18 +42,22 @@ final class Keyring {
     }
 
     /** @param payload the body of a POST, or the query of a GET */
-    Signed verify(MultiMap headers, byte[] payload) {
-        if (!headers.contains(KEY) || !headers.contains(SIGNATURE) || !headers.contains(TIMESTAMP)) {
+    Signed verify(HttpHeaders headers, byte[] payload) {
+        String name = headers.get(KEY);
+        String signature = headers.get(SIGNATURE);
+        String timestamp = headers.get(TIMESTAMP);
+        if (name == null || signature == null || timestamp == null) {
             throw Refusal.unknownKey("this request needs the headers " + KEY + ", " + TIMESTAMP + " and " + SIGNATURE);
         }
-        String prefix = headers.get(TIMESTAMP) + headers.get(KEY) + Objects.toString(headers.get(WINDOW), "");
-        Key key = verify(headers.get(KEY), prefix, payload, headers.get(SIGNATURE));
+        String window = headers.get(WINDOW, "");
+        Key key = verify(name, timestamp + name + window, payload, signature);
         // Nothing separates the window from the payload in what is signed, so digits could be moved from one to the
         // other.
         if (payload.length > 0 && Character.isDigit(payload[0])) {
             throw Refusal.badParameter("no parameter begins with a digit");
         }
-        return new Signed(key, headers.get(SIGNATURE).toLowerCase(Locale.ROOT), requireFresh(new Query(headers)));
+        Query signedTimes = new Query(List.of(Map.entry(TIMESTAMP, timestamp), Map.entry(WINDOW, window)));
+        return new Signed(key, signature.toLowerCase(Locale.ROOT), requireFresh(signedTimes));
     }
 
     /** For the {@code auth} of a WebSocket, whose arguments are the key, the time at which it expires, and the signature. */
@@ -95,11 +99,11 @@ final class Keyring {
         } catch (IllegalArgumentException e) {
             throw Refusal.unknownKey(e.getMessage());
         }
-        Key key =
-                Objects.requireNonNullElseGet(known.get(name), () -> new Key(name, master, settings.ordersPerSecond()));
+        Key found = known.get(name);
+        Key key = found != null ? found : new Key(name, master, settings.ordersPerSecond());
         if (!key.hasSigned(prefix, payload, signature.toLowerCase(Locale.ROOT))) {
             throw Refusal.wrongSignature();
         }
-        return known.computeIfAbsent(name, first -> key);
+        return found != null ? found : known.computeIfAbsent(name, first -> key.settledOn(ServerThread.current()));
     }
 }

@@ -1,9 +1,7 @@
 package meridian.frontend.web;
 
-import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.json.JsonObject;
 import java.nio.charset.StandardCharsets;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,7 +13,8 @@ record PrivateApi(
         return Trading.POSTS.containsKey(path) || Batch.OPERATIONS.containsKey(path);
     }
 
-    CompletableFuture<JsonObject> post(HttpServerRequest request, byte[] body, Caller address) {
+    CompletableFuture<JsonObject> post(Request request, byte[] body) {
+        Caller address = request.caller();
         long receivedNanos = System.nanoTime();
         Keyring.Signed signed;
         try {
@@ -28,7 +27,7 @@ record PrivateApi(
         payer.admit();
         String batched = Batch.OPERATIONS.get(request.path());
         if (batched != null) {
-            return new Batch(trading, signed, sender(request), payer, receivedNanos)
+            return new Batch(trading, signed, request.program(), payer, receivedNanos)
                     .carryOut(batched, JsonText.object(body));
         }
         return Trading.POSTS
@@ -37,7 +36,7 @@ record PrivateApi(
                         trading,
                         new Trading.Instruction(
                                 signed.key(),
-                                sender(request),
+                                request.program(),
                                 new Query(JsonText.object(body)),
                                 Optional.of(signed),
                                 signed.timestampMillis(),
@@ -45,15 +44,11 @@ record PrivateApi(
     }
 
     /** Empty if the path is no private one. */
-    Optional<CompletableFuture<JsonObject>> get(HttpServerRequest request, Query query) {
+    Optional<CompletableFuture<JsonObject>> get(Request request, Query query) {
         return accounts.at(request.path()).map(endpoint -> {
-            byte[] signedQuery = Objects.toString(request.query(), "").getBytes(StandardCharsets.ISO_8859_1);
+            byte[] signedQuery = request.query().getBytes(StandardCharsets.ISO_8859_1);
             Key key = keyring.verify(request.headers(), signedQuery).key();
-            return endpoint.answer(new AccountEndpoints.Reader(key, sender(request)), query);
+            return endpoint.answer(new AccountEndpoints.Reader(key, request.program()), query);
         });
-    }
-
-    private static Program sender(HttpServerRequest request) {
-        return Program.of(request.remoteAddress().hostAddress(), request.headers());
     }
 }

@@ -1,6 +1,6 @@
 package meridian.frontend.web;
 
-import io.vertx.core.MultiMap;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Objects;
 
 /**
@@ -12,7 +12,7 @@ import java.util.Objects;
 record Program(String address, String name, long connection) {
     private static final String NAME = "X-Program";
 
-    static Program of(String address, MultiMap headers) {
+    static Program of(String address, HttpHeaders headers) {
         return new Program(address, Objects.toString(headers.get(NAME), ""), 0);
     }
 

@@ -47,7 +47,7 @@ final class QueryPorts implements Runnable {
     GuestQueries.Route route(DutyLoop thread) {
         SharedQueries feeds = share(thread, login.feeds());
         SharedQueries queries = login.queries().isEmpty() ? feeds : share(thread, login.queries());
-        return new GuestQueries.Route(() -> areSilent() ? feeds : queries, login.networks());
+        return new GuestQueries.Route(() -> areSilent() ? feeds : queries, login.networks()::get);
     }
 
     private SharedQueries share(DutyLoop thread, List<InetSocketAddress> frontEnds) {

@@ -43,6 +43,10 @@ final class Refusal extends RuntimeException {
         return new Refusal(404, 10_017, "this venue does not serve that part of the API");
     }
 
+    static Refusal notHttp(String reason) {
+        return new Refusal(400, NO_CODE, reason);
+    }
+
     static Refusal tooLarge(int mostBytes) {
         return new Refusal(413, 10_001, "a body may have " + mostBytes + " bytes");
     }
@@ -118,6 +122,10 @@ final class Refusal extends RuntimeException {
     /** Where there can be no status 503, only this code has ccxt treat an error as one that passes. */
     int codeWithoutStatus() {
         return retCode == NO_CODE ? TOO_MANY : retCode;
+    }
+
+    boolean isUnavailable() {
+        return httpStatus == 503;
     }
 
     boolean leavesOutcomeUnknown() {

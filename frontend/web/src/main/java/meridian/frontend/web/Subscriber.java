@@ -1,9 +1,9 @@
 package meridian.frontend.web;
 
-import io.vertx.core.http.ServerWebSocket;
 import io.vertx.core.json.DecodeException;
 import io.vertx.core.json.Json;
 import io.vertx.core.json.JsonObject;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,8 +22,8 @@ final class Subscriber extends Conversation {
     private final Streams streams;
     private final Map<String, Topic> topics = new HashMap<>();
 
-    Subscriber(ServerWebSocket socket, String category, Streams streams, Caller caller) {
-        super(socket, caller, MOST_UNSENT_BYTES);
+    Subscriber(Program program, String category, Streams streams, Caller caller) {
+        super(program, caller, MOST_UNSENT_BYTES);
         this.category = category;
         this.streams = streams;
     }
@@ -34,11 +34,11 @@ final class Subscriber extends Conversation {
     }
 
     @Override
-    void answer(String text) {
+    void answer(byte[] text) {
         JsonObject answer = JsonObject.of("success", true, "ret_msg", "");
         List<String> snapshots = new ArrayList<>();
         try {
-            if (!(Json.decodeValue(text) instanceof JsonObject request)
+            if (!(Json.decodeValue(new String(text, StandardCharsets.UTF_8)) instanceof JsonObject request)
                     || !(request.getValue("op") instanceof String operation)) {
                 throw Refusal.badParameter("a request is a JSON object with an op");
             }
@@ -58,7 +58,7 @@ final class Subscriber extends Conversation {
         } catch (DecodeException e) {
             answer.put("success", false).put("ret_msg", "that is not JSON");
         }
-        send(answer.encode());
+        send(answer);
         snapshots.forEach(this::send);
         caller.onAnswered(snapshots.stream().mapToLong(String::length).sum());
     }

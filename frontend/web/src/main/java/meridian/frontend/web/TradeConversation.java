@@ -1,16 +1,12 @@
 package meridian.frontend.web;
 
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.http.ServerWebSocket;
 import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
-import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
@@ -24,9 +20,11 @@ final class TradeConversation extends Conversation {
 
     private final long number = OPENED.incrementAndGet();
     private final PrivateApi api;
-    private final Context context = Vertx.currentContext();
+    private final WebMetrics metrics;
+    private final ServerThread thread;
 
-    private final long reviewTimer;
+    /** Null until it has signed. */
+    private Future<?> review;
 
     /** Null until it has signed. */
     private Key key;
@@ -36,10 +34,11 @@ final class TradeConversation extends Conversation {
     /** Complete once the newest request has been sent or refused. Those that wait for a query keep their order by it. */
     private CompletableFuture<?> handedOn = CompletableFuture.completedFuture(null);
 
-    TradeConversation(ServerWebSocket socket, Caller caller, PrivateApi api) {
-        super(socket, caller, MOST_UNSENT_BYTES);
-        this.api = api;
-        reviewTimer = context.owner().setPeriodic(REVIEW_MILLIS, timer -> closeIfRevoked());
+    TradeConversation(Program program, Caller caller, Routes routes, ServerThread thread) {
+        super(program, caller, MOST_UNSENT_BYTES);
+        this.thread = thread;
+        api = routes.api();
+        metrics = routes.metrics();
     }
 
     @Override
@@ -48,42 +47,44 @@ final class TradeConversation extends Conversation {
     }
 
     @Override
-    void answer(String text) {
+    void answer(byte[] text) {
         JsonObject answer = new JsonObject();
-        Future<JsonObject> result;
         try {
-            JsonObject request = JsonText.object(text.getBytes(StandardCharsets.UTF_8));
+            JsonObject request = JsonText.object(text);
             String operation = String.valueOf(request.getValue("op"));
             answer.put("op", operation.equals("ping") ? "pong" : operation)
                     .put("reqId", Objects.toString(request.getValue("reqId"), ""));
-            result = Future.fromCompletionStage(carryOut(operation, request), context);
+            thread.await(carryOut(operation, request), (data, refusal) -> finish(answer, data, refusal));
         } catch (Refusal refusal) {
-            result = Future.failedFuture(refusal);
+            finish(answer, null, refusal);
         }
-        result.onComplete(
-                data -> send(answer.put("retCode", 0)
-                        .put("retMsg", "OK")
-                        .put("data", data)
-                        .encode()),
-                failure -> {
-                    Refusal refusal = Refusal.of(failure);
-                    send(answer.put("retCode", refusal.codeWithoutStatus())
-                            .put("retMsg", refusal.getMessage())
-                            .put("data", refusal.result)
-                            .encode());
-                });
+    }
+
+    private void finish(JsonObject answer, JsonObject data, Refusal refusal) {
+        metrics.onAnswer(refusal);
+        send(
+                refusal == null
+                        ? answer.put("retCode", 0).put("retMsg", "OK").put("data", data)
+                        : answer.put("retCode", refusal.codeWithoutStatus())
+                                .put("retMsg", refusal.getMessage())
+                                .put("data", refusal.result));
     }
 
     @Override
     void onClosed() {
-        context.owner().cancelTimer(reviewTimer);
+        if (review != null) {
+            review.cancel(false);
+        }
     }
 
     /** The venue refuses a revoked key's orders by itself, so this can take its time. A revocation would have ended the key's login. */
     private void closeIfRevoked() {
-        if (key != null && !key.isLoggedIn()) {
-            Future.fromCompletionStage(api.queries().refuseIfRevoked(key), context)
-                    .onFailure(revoked -> close(Refusal.of(revoked).getMessage()));
+        if (!key.isLoggedIn()) {
+            thread.await(api.queries().refuseIfRevoked(key), (valid, revoked) -> {
+                if (revoked != null) {
+                    close(revoked.getMessage());
+                }
+            });
         }
     }
 
@@ -98,8 +99,10 @@ final class TradeConversation extends Conversation {
     private CompletableFuture<JsonObject> inTurn(String operation, Trading.Instruction instruction) {
         Trading trading = api.trading();
         CompletableFuture<Ids> prepared = trading.prepare(operation, instruction);
+        if (handedOn.isDone() && prepared.isDone() && !prepared.isCompletedExceptionally()) {
+            return trading.carryOut(operation, instruction, prepared.join());
+        }
         // A long line would overflow the stack if each request called the next.
-        Executor thread = handedOn.isDone() ? Runnable::run : task -> context.runOnContext(turn -> task.run());
         CompletableFuture<CompletableFuture<JsonObject>> sent = handedOn.handle((earlier, failure) -> instruction)
                 .thenComposeAsync(next -> prepared, thread)
                 .thenApply(ids -> trading.carryOut(operation, instruction, ids));
@@ -114,6 +117,10 @@ final class TradeConversation extends Conversation {
             case "auth" -> {
                 key = api.keyring().verify(request, address());
                 lossAtAuth = api.trading().markets().newestLoss();
+                if (review == null) {
+                    review = thread.sockets.scheduleWithFixedDelay(
+                            this::closeIfRevoked, REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
+                }
                 return api.queries().admit(key).thenApply(valid -> new JsonObject());
             }
             case "order.create", "order.amend", "order.cancel" -> {

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import meridian.client.keys.MasterKey;
 import meridian.history.sql.Database;
 import meridian.platform.Keys;
-import meridian.platform.net.ClientNetwork;
+import meridian.platform.net.NettyClientNetwork;
 
 /**
  * @param venue how this process logs in, like any other client
@@ -25,9 +25,10 @@ public record WebSettings(
         int threads,
         int requestsPerSecond,
         int ordersPerSecond,
-        int connectionsPerAddress) {
+        int connectionsPerAddress,
+        Proxies proxies) {
     public record Login(
-            Supplier<ClientNetwork> networks,
+            Supplier<NettyClientNetwork> networks,
             List<InetSocketAddress> orders,
             List<InetSocketAddress> feeds,
             List<InetSocketAddress> queries,

@@ -1,8 +1,11 @@
 package meridian.platform.net;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.ServerChannel;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -90,6 +93,16 @@ public class NettyClientNetwork implements ClientNetwork {
         this.isolated = isolated;
         this.loop = new ManualIoEventLoop(null, transport.ioHandlers());
         usesPlainSockets = transport == Transport.EPOLL && Buffers.haveAddresses();
+    }
+
+    /** For channels of other protocols. Their handlers run inside {@link #poll}, and they close with this network. */
+    public EventLoop eventLoop() {
+        return loop;
+    }
+
+    /** A listening socket for those, which has yet to be registered. */
+    public ServerChannel bind(InetSocketAddress address) throws IOException {
+        return transport.bind(address, false);
     }
 
     /** Any thread can poll, but Netty's buffer caches are fastest on one of these. */

@@ -1,7 +1,6 @@
 package meridian.operator.cli.backup;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import meridian.backup.Manifest;
@@ -9,6 +8,7 @@ import meridian.backup.place.Place;
 import meridian.backup.take.Backup;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
+import meridian.operator.cli.ListeningOptions;
 import meridian.operator.history.Past;
 import meridian.platform.ClusterConfig;
 import meridian.platform.config.TextFile;
@@ -100,7 +100,7 @@ public final class BackupCommand extends ClusterCommand {
         Duration betweenParts = seconds("--every", continuous.streamSeconds);
         Duration betweenSnapshots = seconds("--snapshot-every", continuous.snapshotSeconds);
         if (continuous.metrics != null) {
-            backup.ages().serve(address(continuous.metrics));
+            backup.ages().metrics().serve(ListeningOptions.metricsAddress(continuous.metrics));
         }
         backup.keepUp(betweenParts, betweenSnapshots);
     }
@@ -110,13 +110,5 @@ public final class BackupCommand extends ClusterCommand {
             throw new OperatorException(option + " must be from 1 to " + LONGEST_SECONDS);
         }
         return Duration.ofSeconds(seconds);
-    }
-
-    private static InetSocketAddress address(String text) {
-        int colon = text.lastIndexOf(':');
-        if (!text.matches(".+:[1-9]\\d{0,4}") || Integer.parseInt(text.substring(colon + 1)) > Character.MAX_VALUE) {
-            throw new OperatorException("--metrics must look like 10.0.0.1:7390");
-        }
-        return new InetSocketAddress(text.substring(0, colon), Integer.parseInt(text.substring(colon + 1)));
     }
 }

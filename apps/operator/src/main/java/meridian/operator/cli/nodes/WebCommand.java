@@ -1,12 +1,15 @@
 package meridian.operator.cli.nodes;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import meridian.frontend.web.Proxies;
 import meridian.frontend.web.Web;
 import meridian.frontend.web.WebSettings;
 import meridian.history.sql.Database;
@@ -57,10 +60,20 @@ public final class WebCommand extends ClusterCommand {
     private int connections = 100;
 
     @Option(
+            names = "--proxy",
+            paramLabel = "NETWORK",
+            split = ",",
+            description = "An address or a network whose X-Forwarded-For is believed.")
+    private List<String> proxies = List.of();
+
+    @Option(names = "--metrics", paramLabel = "HOST:PORT", description = "Where Prometheus can read /metrics.")
+    private String metrics;
+
+    @Option(
             names = "--threads",
             paramLabel = "N",
-            description = "That serve connections. Default: three for every four processors, from 4 to 8.")
-    private int threads = Math.max(4, Math.min(8, Runtime.getRuntime().availableProcessors() * 3 / 4));
+            description = "That serve connections. Default: one for each processor, from 2 to 8.")
+    private int threads = Math.max(2, Math.min(8, Runtime.getRuntime().availableProcessors()));
 
     // For 'up'. It is written once every book is served.
     @Option(names = "--address-file", hidden = true)
@@ -68,7 +81,10 @@ public final class WebCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
-        try (Web web = new Web(settings())) {
+        try (Web web = newServer()) {
+            if (metrics != null) {
+                web.metrics().serve(ListeningOptions.metricsAddress(metrics));
+            }
             String address = listening.url(web.start());
             out().println("Serving " + address);
             while (addressFile != null && !web.isReady() && !web.failure().isDone()) {
@@ -79,11 +95,19 @@ public final class WebCommand extends ClusterCommand {
             }
             web.failure().join();
             return 0;
-        } catch (CompletionException e) {
+        } catch (CompletionException | UncheckedIOException e) {
             throw new OperatorException(
                     "the web server on " + listening + " cannot go on: "
                             + e.getCause().getMessage(),
                     e);
+        }
+    }
+
+    private Web newServer() {
+        try {
+            return new Web(settings());
+        } catch (IllegalArgumentException e) {
+            throw new OperatorException(e.getMessage(), e);
         }
     }
 
@@ -113,6 +137,7 @@ public final class WebCommand extends ClusterCommand {
                 threads,
                 requestsPerSecond,
                 ordersPerSecond,
-                connections);
+                connections,
+                new Proxies(proxies));
     }
 }
