@@ -22,6 +22,7 @@ import meridian.platform.net.Link;
 import meridian.platform.net.Network;
 import meridian.protocol.Envelope;
 import meridian.protocol.fix.Fix;
+import meridian.protocol.fix.FixReader;
 import meridian.protocol.fix.FixWriter;
 import meridian.protocol.sbe.ClearingLogonEncoder;
 import meridian.protocol.sbe.ClearingResumeEncoder;
@@ -42,6 +43,11 @@ public final class Clearing extends FrontEnd {
 
     /** Well within what a {@link Session} takes for a stall of its thread. */
     private static final long LONGEST_VISIT_INTERVAL_NANOS = MILLISECONDS.toNanos(125);
+
+    // All of the thread's connections use these, so they stay in the cache.
+    final FixReader.Workspace readersWorkspace = new FixReader.Workspace();
+    final RequestWriter requestWriter = new RequestWriter();
+    final ReportWriter reportWriter = new ReportWriter(this::listings);
 
     private final FixPort port;
     private final Node node;

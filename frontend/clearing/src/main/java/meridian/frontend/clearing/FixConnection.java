@@ -26,7 +26,7 @@ final class FixConnection extends ClientConnection {
 
     private final Clearing clearing;
     private final InetSocketAddress address;
-    private final FixReader reader = new FixReader(this::onMessage, this::onGarbled);
+    private final FixReader reader;
     private String compId = Fix.VENUE;
     private String ownCompId = Fix.VENUE;
     private Map<Integer, String> routeBack = Map.of();
@@ -48,6 +48,7 @@ final class FixConnection extends ClientConnection {
         super(clearing, link);
         this.clearing = clearing;
         address = link.remoteAddress();
+        reader = new FixReader(clearing.readersWorkspace, this::onMessage, this::onGarbled);
     }
 
     @Override

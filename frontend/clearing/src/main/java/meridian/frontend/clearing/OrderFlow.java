@@ -38,7 +38,7 @@ final class OrderFlow implements SessionListener {
     private final FixConnection connection;
     private final Clearing clearing;
     private final LoginClaim claim;
-    private final RequestWriter writer;
+
     private final RequestRoom room;
 
     // Those of the last Logon.
@@ -60,6 +60,7 @@ final class OrderFlow implements SessionListener {
     private long lastTaken = Long.MAX_VALUE;
 
     private boolean stopsAwaitTheirOrder;
+    private boolean outcomesAreAwaited;
     private long released;
     private long answered;
     private int underway;
@@ -82,7 +83,7 @@ final class OrderFlow implements SessionListener {
         this.connection = connection;
         this.clearing = clearing;
         this.claim = claim;
-        writer = new RequestWriter(clearing.listings());
+
         room = clearing.requestRoom();
         pausedUntilNanos = clearing.clock().nanoTime();
     }
@@ -98,6 +99,11 @@ final class OrderFlow implements SessionListener {
     /** Those from before the Logon that has now been accepted were answered under other numbers. */
     void forgetUnreported() {
         setUnderway(0);
+    }
+
+    /** Unless something waits for outcomes, the connection is served only for their reports, which saves a third of its turns. */
+    void setOutcomesAwaited(boolean areAwaited) {
+        outcomesAreAwaited = areAwaited;
     }
 
     /** No request goes on before then, unless this is called again. */
@@ -247,6 +253,7 @@ final class OrderFlow implements SessionListener {
         if (Envelope.outcomeId(response, offset) == 0 || unanswered.isEmpty()) {
             return;
         }
+        boolean isAwaited = outcomesAreAwaited || !unsent.isEmpty() || isFull();
         TraderRequest request = unanswered.remove();
         answered++;
         room.countKept(-1);
@@ -259,8 +266,11 @@ final class OrderFlow implements SessionListener {
                         == RejectReason.RejectedByOperator) {
             rejectedUnread.add(request);
             onReported(1);
+            isAwaited = true;
         }
-        connection.serveSoon();
+        if (isAwaited) {
+            connection.serveSoon();
+        }
     }
 
     @Override
@@ -331,8 +341,12 @@ final class OrderFlow implements SessionListener {
                 && !listings.refreshTo(request.readNanos)) {
             return false;
         }
+        RequestWriter writer = clearing.requestWriter;
         int length = writer.write(
-                request, logon, request.sent == null ? 0 : session.observedAt(engineClock.earliestNanos(request.sent)));
+                request,
+                listings,
+                logon,
+                request.sent == null ? 0 : session.observedAt(engineClock.earliestNanos(request.sent)));
         boolean hasRoom = session.hasRoomFor(writer.buffer, 0, length);
         if (hasRoom) {
             session.send(writer.buffer, 0, length);

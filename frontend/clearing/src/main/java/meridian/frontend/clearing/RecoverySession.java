@@ -48,7 +48,7 @@ final class RecoverySession implements FixSession {
         this.logon = logon;
         isKnownByName = !logon.compId().equals(Integer.toString(sessionId));
         writer = connection.newWriter();
-        reports = new ReportWriter(clearing);
+        reports = clearing.reportWriter;
         venueMinusLocalNanos = logon.answerTimeNanos(clearing.replicas().venueNanos())
                 - clearing.clock().nanoTime();
         messages.add(SessionMessage.logon(logon.heartbeatSeconds(), logon.resets()));

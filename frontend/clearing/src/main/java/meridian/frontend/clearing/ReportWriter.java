@@ -1,6 +1,7 @@
 package meridian.frontend.clearing;
 
 import java.util.Set;
+import java.util.function.Supplier;
 import meridian.delivery.topics.Notations;
 import meridian.protocol.fix.CollateralReport;
 import meridian.protocol.fix.ExecutionReport;
@@ -26,7 +27,7 @@ final class ReportWriter {
             String.valueOf(Fix.BUSINESS_REJECT),
             String.valueOf(Fix.ORDER_MASS_CANCEL_REPORT));
 
-    private final Clearing clearing;
+    private final Supplier<Listings> listings;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ClearingFillDecoder fill = new ClearingFillDecoder();
     private final ClearingBalanceChangedDecoder change = new ClearingBalanceChangedDecoder();
@@ -34,8 +35,8 @@ final class ReportWriter {
     private int template;
     private ExecutionReport.Notation notation;
 
-    ReportWriter(Clearing clearing) {
-        this.clearing = clearing;
+    ReportWriter(Supplier<Listings> listings) {
+        this.listings = listings;
     }
 
     /** False if a Reject or BusinessMessageReject shows by itself that nothing is to be repeated for it. */
@@ -60,7 +61,7 @@ final class ReportWriter {
                 Notations.keyOfAsset(
                         change.wrapAndApplyHeader(report, offset, header).assetId());
         };
-        notation = key == 0 ? TraderReport.NO_INSTRUMENT : clearing.listings().notation(key);
+        notation = key == 0 ? TraderReport.NO_INSTRUMENT : listings.get().notation(key);
         return notation != null;
     }
 

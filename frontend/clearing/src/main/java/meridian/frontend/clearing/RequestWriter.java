@@ -28,21 +28,17 @@ final class RequestWriter {
     private static final int CARGO = Envelope.FIX_CARGO_OFFSET;
 
     final UnsafeBuffer buffer = new UnsafeBuffer(new byte[Envelope.MAX_REQUEST_BYTES]);
-    private final Listings listings;
+
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final FixRequestEncoder wrapper = new FixRequestEncoder();
     private int length;
-
-    RequestWriter(Listings listings) {
-        this.listings = listings;
-    }
 
     /**
      * Returns its length.
      *
      * @param sentNanos the venue time at which the engine first sent it
      */
-    int write(TraderRequest request, long logon, long sentNanos) {
+    int write(TraderRequest request, Listings listings, long logon, long sentNanos) {
         short instrumentId = (short) listings.instrumentId(request.symbol);
         buffer.setMemory(0, length, (byte) 0);
         length = CARGO;
@@ -63,7 +59,7 @@ final class RequestWriter {
                 if (request.terms != null && request.terms.instrument != null) {
                     request.terms.instrument.check(listings, instrumentId);
                 }
-                writeCargo(request, instrumentId, sentNanos);
+                writeCargo(request, listings, instrumentId, sentNanos);
             } catch (FixFormatException e) {
                 wrapper.faultyTag(e.tag());
             }
@@ -73,9 +69,9 @@ final class RequestWriter {
     }
 
     /** The core finds the order that a cancel or a replace is about. */
-    private void writeCargo(TraderRequest request, short instrumentId, long sentNanos) {
+    private void writeCargo(TraderRequest request, Listings listings, short instrumentId, long sentNanos) {
         switch (request.kind) {
-            case NewOrder -> writeOrder(request, instrumentId, sentNanos);
+            case NewOrder -> writeOrder(request, instrumentId, listings.notation(instrumentId), sentNanos);
             case Replace -> writeReplace(request.terms, listings.notation(instrumentId), sentNanos);
             case MassCancel -> begin(new MassCancelEncoder()).instrumentId(instrumentId);
             case Leverage ->
@@ -87,9 +83,9 @@ final class RequestWriter {
         }
     }
 
-    private void writeOrder(TraderRequest request, short instrumentId, long sentNanos) {
+    private void writeOrder(TraderRequest request, short instrumentId, Notation notation, long sentNanos) {
         OrderTerms terms = request.terms;
-        Notation notation = listings.notation(instrumentId);
+
         begin(new ExtendedOrderEncoder())
                 .deadline(sentNanos + OrderEntry.ORDER_LIFETIME_NANOS)
                 .instrumentId(instrumentId)

@@ -23,7 +23,7 @@ final class SessionWriter {
         this.connection = connection;
         clock = clearing.clock();
         writer = connection.newWriter();
-        reports = new ReportWriter(clearing);
+        reports = clearing.reportWriter;
     }
 
     void setTime(long venueNanos) {

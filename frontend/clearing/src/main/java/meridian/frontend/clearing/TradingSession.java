@@ -146,6 +146,12 @@ final class TradingSession extends SequencedSession {
 
     @Override
     public int serve(long nowNanos) {
+        int work = takeTurn(nowNanos);
+        orders.setOutcomesAwaited(isEnding || earlierLogon != 0 || !waiting.isEmpty());
+        return work;
+    }
+
+    private int takeTurn(long nowNanos) {
         backloggedNanos = isBacklogged() ? nowNanos : backloggedNanos;
         if (isLoggedOn()) {
             SessionMessage test = isEnding || reports.waitingMessages() > 1 ? null : engineClock.test(nowNanos);

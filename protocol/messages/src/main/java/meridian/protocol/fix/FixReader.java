@@ -15,13 +15,27 @@ public final class FixReader {
 
     private static final int CAPACITY = 4 * Fix.MAX_BODY_BYTES;
 
-    /** Fields are read in whole words. */
-    private final byte[] bytes = new byte[CAPACITY + Long.BYTES];
+    private static final byte[] NOTHING = {};
 
-    private final FixMessage message = new FixMessage(bytes);
+    /**
+     * The 32 kB in which messages are taken apart. A thread's readers may share one, if none is called from another's handler. With
+     * thousands of connections it then stays in the cache.
+     */
+    public static final class Workspace {
+        /** Fields are read in whole words. */
+        private final byte[] bytes = new byte[CAPACITY + Long.BYTES];
+
+        private final FixMessage message = new FixMessage(bytes);
+    }
+
+    private final byte[] bytes;
+    private final FixMessage message;
     private final Consumer<FixMessage> handler;
     private final Consumer<String> onGarbled;
     private int filled;
+
+    /** Between calls, the beginning of a message. */
+    private byte[] unfinished = NOTHING;
 
     /** What is still to come of a message that is too long. */
     private int unwanted;
@@ -38,12 +52,19 @@ public final class FixReader {
      * @param onGarbled is told why some bytes are passed over. Another version of FIX still throws
      */
     public FixReader(Consumer<FixMessage> handler, Consumer<String> onGarbled) {
+        this(new Workspace(), handler, onGarbled);
+    }
+
+    public FixReader(Workspace workspace, Consumer<FixMessage> handler, Consumer<String> onGarbled) {
+        bytes = workspace.bytes;
+        message = workspace.message;
         this.handler = handler;
         this.onGarbled = onGarbled;
     }
 
     /** Hands over every message that these bytes complete. After a {@link FixFormatException} it must not be used. */
     public void read(DirectBuffer source, int offset, int length) {
+        System.arraycopy(unfinished, 0, bytes, 0, filled);
         int taken = 0;
         while (taken < length) {
             int chunk = Math.min(length - taken, CAPACITY - filled);
@@ -58,6 +79,10 @@ public final class FixReader {
             filled -= start;
             System.arraycopy(bytes, start, bytes, 0, filled);
         }
+        if (filled > unfinished.length) {
+            unfinished = new byte[2 * filled];
+        }
+        System.arraycopy(bytes, 0, unfinished, 0, filled);
     }
 
     /** Hands over the message that starts here and returns where the next may start, or 0 if it is not all there yet. */
