@@ -15,6 +15,7 @@ import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Network;
 import meridian.platform.net.Wire;
+import meridian.protocol.Envelope;
 import meridian.protocol.links.AudienceDecoder;
 import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
@@ -43,6 +44,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
     private final Network network;
     private final Frame received = new Frame();
+    private final Broadcast broadcast = new Broadcast();
     private final AutoCloseable listener;
 
     private LongSupplier certified;
@@ -112,9 +114,14 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     }
 
     public void sendToAll(int key, long number, DirectBuffer message, int offset, int length) {
-        for (int index = 0; index < all.size(); index++) {
-            all.get(index).send(key, number, message, offset, length);
+        long sequence = Envelope.sequence(message, offset);
+        if (broadcast.length() >= Outlet.LARGE_BATCH_BYTES && sequence > broadcast.newestSequence()) {
+            for (int index = 0; index < all.size(); index++) {
+                all.get(index).endLargeBatchBefore(sequence);
+            }
+            emptyBroadcast();
         }
+        broadcast.add(key, number, message, offset, length);
     }
 
     /** Only on those of the audience's links that have shown the secret of this start of their front end. */
@@ -156,7 +163,15 @@ public final class Outlets implements LinkHandler, AutoCloseable {
         for (int index = 0; index < all.size(); index++) {
             work += all.get(index).poll(nowNanos);
         }
+        emptyBroadcast();
         return work;
+    }
+
+    private void emptyBroadcast() {
+        for (int index = 0; index < all.size(); index++) {
+            all.get(index).takeBroadcast();
+        }
+        broadcast.clear();
     }
 
     /** From any thread: has the next {@link #poll} run this. */
@@ -215,6 +230,10 @@ public final class Outlets implements LinkHandler, AutoCloseable {
         closed = true;
         CloseHelper.close(listener);
         all.forEach(Outlet::close);
+    }
+
+    Broadcast broadcast() {
+        return broadcast;
     }
 
     long released() {
