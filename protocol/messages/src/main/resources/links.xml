@@ -204,11 +204,12 @@
     <field name="call" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- Between replicas. A link carries one question and its answer. -->
+  <!-- Between replicas. A link carries one question at a time, and its answer. -->
   <sbe:message name="SnapshotsWanted" id="60" description="Answered with the Numbers of the certified snapshots"/>
   <sbe:message name="SnapshotPartWanted" id="61" description="Answered with a FilePart">
     <field name="sequence" id="1" type="int64"/>
     <field name="fromByte" id="2" type="int64"/>
+    <field name="mostBytes" id="3" type="int32" description="0 leaves the part's size to the peer. Release 0.5.0 and earlier ones ignore it"/>
   </sbe:message>
   <sbe:message name="FreshSnapshotWanted" id="62" description="Answered with the Number of a snapshot that was taken for the asker, once it is certified. 0 if none is worth the wait"/>
   <sbe:message name="ChainsWanted" id="63" description="Answered with the Numbers of the chain, as far as they are known">

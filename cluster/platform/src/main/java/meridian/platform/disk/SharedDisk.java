@@ -29,6 +29,16 @@ public final class SharedDisk {
                 path, StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.DSYNC));
     }
 
+    /** The same for bytes that are at hand, which need no buffer. */
+    public static void appendInBursts(Path path, ByteBuffer bytes) throws IOException {
+        try (FileChannel file = FileChannel.open(
+                path, StandardOpenOption.CREATE, StandardOpenOption.APPEND, StandardOpenOption.DSYNC)) {
+            for (int at = bytes.position(); at < bytes.limit(); ) {
+                at += file.write(bytes.slice(at, Math.min(BURST_BYTES, bytes.limit() - at)));
+            }
+        }
+    }
+
     /** The same for a file that the caller has opened with {@code DSYNC}. */
     public static OutputStream inBursts(OutputStream file) {
         return new BufferedOutputStream(file, BURST_BYTES) {

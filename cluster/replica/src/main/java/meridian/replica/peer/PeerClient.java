@@ -44,16 +44,34 @@ public final class PeerClient implements LinkHandler {
     private static final long BULK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long SNAPSHOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    private static final class Call {
-        final LinkMessages messages = new LinkMessages();
-        final CompletableFuture<Answer> answer = new CompletableFuture<>();
-        Link link;
-        long sinceNanos;
-        long timeoutNanos;
+    /** One question at a time to one peer. */
+    static final class Call {
+        private final LinkMessages messages = new LinkMessages();
+        private final NodeConfig peer;
+        private final boolean keepsItsLink;
+        private CompletableFuture<Answer> answer;
+        private Link link;
+        private byte[] body = {};
+        private long sinceNanos;
+        private long timeoutNanos;
+
+        Call(NodeConfig peer, boolean keepsItsLink) {
+            this.peer = peer;
+            this.keepsItsLink = keepsItsLink;
+        }
+
+        void hangUp() {
+            if (link != null) {
+                link.close();
+            }
+        }
     }
 
-    /** @param messages has read a copy of all that precedes the body */
-    private record Answer(int template, LinkMessages messages, byte[] body) {
+    /**
+     * @param messages has read a copy of all that precedes the body
+     * @param body good until the call's next question. That of its first fills the array
+     */
+    private record Answer(int template, LinkMessages messages, ByteBuffer body) {
         <D extends MessageDecoderFlyweight> D as(D expected) {
             if (template != expected.sbeTemplateId()) {
                 throw new CompletionException(new IOException("the peer does not have it"));
@@ -67,12 +85,12 @@ public final class PeerClient implements LinkHandler {
 
         long[] numbers() {
             as(new NumbersDecoder());
-            long[] numbers = new long[body.length / Long.BYTES];
-            ByteBuffer.wrap(body).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(numbers);
+            long[] numbers = new long[body.remaining() / Long.BYTES];
+            body.order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(numbers);
             return numbers;
         }
 
-        byte[] filePart() {
+        ByteBuffer filePart() {
             as(new FilePartDecoder());
             return body;
         }
@@ -125,11 +143,21 @@ public final class PeerClient implements LinkHandler {
     }
 
     public CompletableFuture<byte[]> snapshotPart(NodeConfig peer, long sequence, long offset) {
+        return snapshotPart(new Call(peer, false), sequence, offset, Download.ANY_SIZE)
+                .thenApply(ByteBuffer::array);
+    }
+
+    /** @param partBytes the most to ask for at once, or {@link Download#ANY_SIZE} */
+    public Download download(NodeConfig peer, long sequence, int partBytes) {
+        return new Download(this, new Call(peer, true), sequence, partBytes);
+    }
+
+    CompletableFuture<ByteBuffer> snapshotPart(Call call, long sequence, long offset, int mostBytes) {
         return ask(
-                        peer,
+                        call,
                         BULK_TIMEOUT_NANOS,
                         new SnapshotPartWantedEncoder(),
-                        wanted -> wanted.sequence(sequence).fromByte(offset))
+                        wanted -> wanted.sequence(sequence).fromByte(offset).mostBytes(mostBytes))
                 .thenApply(Answer::filePart);
     }
 
@@ -169,7 +197,7 @@ public final class PeerClient implements LinkHandler {
                         wanted -> wanted.throughSequence(throughSequence)
                                 .fromByte(offset)
                                 .ofMarketData(output.isMarketData()))
-                .thenApply(Answer::filePart);
+                .thenApply(answer -> answer.filePart().array());
     }
 
     /** Empty if the peer is not current, or cannot be asked. */
@@ -183,6 +211,7 @@ public final class PeerClient implements LinkHandler {
         for (int i = 0; i < calls.size(); i++) {
             Call call = calls.get(i);
             if (call.link.isOverdue(nowNanos - call.sinceNanos, call.timeoutNanos)) {
+                call.hangUp();
                 end(call).completeExceptionally(new TimeoutException("the peer did not answer"));
                 return;
             }
@@ -196,12 +225,21 @@ public final class PeerClient implements LinkHandler {
     // These calls are rare, and a link for each saves matching answers to questions.
     private <E extends MessageEncoderFlyweight> CompletableFuture<Answer> ask(
             NodeConfig peer, long timeoutNanos, E question, Consumer<E> fields) {
-        Call call = new Call();
+        return ask(new Call(peer, false), timeoutNanos, question, fields);
+    }
+
+    private <E extends MessageEncoderFlyweight> CompletableFuture<Answer> ask(
+            Call call, long timeoutNanos, E question, Consumer<E> fields) {
         fields.accept(call.messages.begin(question));
+        call.answer = new CompletableFuture<>();
         call.timeoutNanos = timeoutNanos;
-        call.link = network.connect(peer.peerAddress(), Wire.PEER, this);
+        if (call.link != null && call.link.isOpen()) {
+            call.messages.sendAndFlush(call.link);
+        } else {
+            call.link = network.connect(call.peer.peerAddress(), Wire.PEER, this);
+            call.link.attach(call);
+        }
         call.sinceNanos = clock.nanoTime();
-        call.link.attach(call);
         calls.add(call);
         return call.answer;
     }
@@ -216,25 +254,33 @@ public final class PeerClient implements LinkHandler {
     @Override
     public void onFrame(Link link, DirectBuffer frame, int offset, int length) {
         Call call = (Call) link.attachment();
+        if (!calls.contains(call)) {
+            link.close(); // Nothing was asked, and the last answer may still be in use.
+            return;
+        }
         boolean malformed = call.messages.read(frame, offset, length) == LinkMessages.MALFORMED;
-        byte[] body = new byte[malformed ? 0 : call.messages.bodyBytes()];
-        byte[] head = new byte[length - body.length];
+        int bodyBytes = malformed ? 0 : call.messages.bodyBytes();
+        call.body = call.body.length < bodyBytes ? new byte[bodyBytes] : call.body;
+        byte[] head = new byte[length - bodyBytes];
         frame.getBytes(offset, head);
-        frame.getBytes(offset + head.length, body);
+        frame.getBytes(offset + head.length, call.body, 0, bodyBytes);
+        ByteBuffer body = ByteBuffer.wrap(call.body, 0, bodyBytes);
         end(call).complete(new Answer(call.messages.read(new UnsafeBuffer(head), 0, head.length), call.messages, body));
     }
 
     @Override
     public void onClose(Link link, String reason) {
         Call call = (Call) link.attachment();
-        if (calls.remove(call)) {
+        if (call.link == link && calls.remove(call)) {
             call.answer.completeExceptionally(new IOException(reason));
         }
     }
 
     private CompletableFuture<Answer> end(Call call) {
         calls.remove(call);
-        call.link.close();
+        if (!call.keepsItsLink) {
+            call.hangUp();
+        }
         return call.answer;
     }
 }

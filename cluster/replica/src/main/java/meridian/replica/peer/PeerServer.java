@@ -121,7 +121,8 @@ public final class PeerServer implements LinkHandler {
     private CompletableFuture<?> snapshotPart(SnapshotPartWantedDecoder wanted, Reply reply) {
         long sequence = wanted.sequence();
         long fromByte = wanted.fromByte();
-        return inBackground(() -> reply.filePart(snapshots.file(sequence), fromByte));
+        int mostBytes = wanted.mostBytes();
+        return inBackground(() -> reply.filePart(snapshots.file(sequence), fromByte, mostBytes));
     }
 
     private CompletableFuture<?> chains(ChainsWantedDecoder wanted, Reply reply) {
@@ -150,7 +151,7 @@ public final class PeerServer implements LinkHandler {
         OutputKind kind = OutputKind.of(wanted.ofMarketData());
         long through = wanted.throughSequence();
         long fromByte = wanted.fromByte();
-        return inBackground(() -> reply.filePart(archived().chunkFile(kind, through), fromByte));
+        return inBackground(() -> reply.filePart(archived().chunkFile(kind, through), fromByte, Download.ANY_SIZE));
     }
 
     private CompletableFuture<?> availability(AvailabilityWantedDecoder wanted, Reply reply) {

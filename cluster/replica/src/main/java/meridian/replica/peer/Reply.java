@@ -27,7 +27,7 @@ final class Reply {
     private final LinkMessages messages = new LinkMessages();
 
     <E extends MessageEncoderFlyweight> E begin(E answer) {
-        frame.position(LinkMessages.HEADER_BYTES + answer.sbeBlockLength());
+        frame.clear().position(LinkMessages.HEADER_BYTES + answer.sbeBlockLength());
         return messages.begin(answer, bytes, 0);
     }
 
@@ -42,8 +42,11 @@ final class Reply {
         }
     }
 
-    void filePart(Path path, long fromByte) {
+    void filePart(Path path, long fromByte, int mostBytes) {
         begin(new FilePartEncoder());
+        if (mostBytes > 0 && mostBytes < frame.remaining()) {
+            frame.limit(frame.position() + mostBytes);
+        }
         try (FileChannel file = FileChannel.open(path)) {
             file.position(fromByte);
             for (int read = 0; read >= 0 && frame.hasRemaining(); ) {

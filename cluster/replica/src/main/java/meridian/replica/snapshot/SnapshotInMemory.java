@@ -16,8 +16,8 @@ import org.agrona.io.DirectBufferInputStream;
 final class SnapshotInMemory implements AutoCloseable {
     private final List<ByteBuffer> parts = new ArrayList<>();
 
-    void append(byte[] part) {
-        parts.add(ByteBuffer.allocateDirect(part.length).put(part));
+    void append(ByteBuffer part) {
+        parts.add(ByteBuffer.allocateDirect(part.remaining()).put(part));
     }
 
     long size() {

@@ -1,5 +1,6 @@
 package meridian.replica.snapshot;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -14,8 +15,10 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.disk.SharedDisk;
 import meridian.replica.lineage.Stamp;
 import meridian.replica.peer.ChunkName;
+import meridian.replica.peer.Download;
 import meridian.replica.peer.OutputKind;
 import meridian.replica.peer.PeerClient;
 
@@ -202,8 +205,10 @@ public final class SnapshotSources {
 
     /** Copies a peer's snapshot into a draft, unverified. */
     CompletableFuture<Path> fetch(Copy copy) {
+        // A part comes by the link, and is read by the thread, that orders wait for.
+        int partBytes = node.config().executesOrders() ? SharedDisk.BURST_BYTES : Download.ANY_SIZE;
         return inBackground(store::newDraft)
-                .thenCompose(draft -> fetchFrom(copy, 0, part -> SnapshotStore.append(draft, part))
+                .thenCompose(draft -> download(copy, partBytes, part -> SnapshotStore.append(draft, part))
                         .thenApply(done -> draft)
                         .whenComplete((done, failure) -> {
                             if (failure != null) {
@@ -215,20 +220,18 @@ public final class SnapshotSources {
     /** For loading, which must not depend on room on this node's disk. The caller closes the result. */
     CompletableFuture<SnapshotInMemory> fetchIntoMemory(Copy copy) {
         SnapshotInMemory file = new SnapshotInMemory();
-        return fetchFrom(copy, 0, file::append).thenApply(done -> file).whenComplete((done, failure) -> {
-            if (failure != null) {
-                file.close();
-            }
-        });
+        return download(copy, Download.ANY_SIZE, file::append)
+                .thenApply(done -> file)
+                .whenComplete((done, failure) -> {
+                    if (failure != null) {
+                        file.close();
+                    }
+                });
     }
 
-    /** One part is in flight at a time, which paces it. */
-    private CompletableFuture<Void> fetchFrom(Copy copy, long offset, Consumer<byte[]> keep) {
-        return peers.snapshotPart(copy.holder(), copy.sequence(), offset)
-                .thenCompose(part -> part.length == 0
-                        ? CompletableFuture.completedFuture(null)
-                        : runInBackground(() -> keep.accept(part))
-                                .thenCompose(kept -> fetchFrom(copy, offset + part.length, keep)));
+    private CompletableFuture<Void> download(Copy copy, int partBytes, Consumer<ByteBuffer> keep) {
+        return peers.download(copy.holder(), copy.sequence(), partBytes)
+                .into(part -> runInBackground(() -> keep.accept(part)));
     }
 
     <T> CompletableFuture<T> inBackground(Supplier<T> work) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -239,12 +240,10 @@ public final class SnapshotStore implements StampedFiles {
         return FileChannel.open(draft, StandardOpenOption.WRITE, StandardOpenOption.DSYNC);
     }
 
-    static void append(Path draft, byte[] part) {
+    static void append(Path draft, ByteBuffer part) {
         unchecked(() -> {
-            try (OutputStream out = SharedDisk.appendInBursts(draft)) {
-                out.write(part);
-                return null;
-            }
+            SharedDisk.appendInBursts(draft, part);
+            return null;
         });
     }
 
