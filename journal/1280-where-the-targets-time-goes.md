@@ -4,6 +4,8 @@
 
 1. `target.toml` has not run on this design: our own Raft, shared connections, and desks that compare the witnesses. It does not fit on one machine. On at most 165 processors, where the sizing page lists 220, does it meet its marks?
    Which steps take a typical order's time, which take that of the slowest, and which thread has no room? Where does the ramp saturate? Is release 0.5.0 any different on the same machines?
+2. The publishers fell behind because nobody waits for them. Can the witnesses publish, now that a link costs them less, so that admission waits for the feeds too? Their machines' links are the doubt.
+   Deciding threads waited for a processor for up to a seventh of the time, on machines that were half idle. Does a priority end that, or a processor of their own? And do replicas still stop to collect what copying a snapshot leaves?
 
 ## 1. At a54928fff
 
@@ -64,7 +66,7 @@ Without room, three quarters of a typical order's time is the queue before the s
 | A publisher's | 0.83, 0.90 | 0.12 | **Nobody waits for these,** and they have the same work. One was 2.5 s behind at the end of the fall, and two were 10 s behind. Their front ends then stopped serving until they had caught up |
 | A risk replica's | 0.83, 0.84 | 0.05 | They kept up |
 | A front end's for feeds | 0.59, 0.76 | 0.05 | Next, at about 550,000 |
-| The role market data | 0.50, 0.75 | 0.12 | Likewise. Over half of it copies and compresses the same feed once for each of twelve links |
+| The role market data | 0.50, 0.75 | 0.12 | Likewise. A third of it lays out the same messages once for each of twelve links |
 | The risk role | 0.45, 0.46 | 0.03 | |
 | The role gateway | 0.41, 0.53 | 0.09 | At about 800,000. Its time is on the order path |
 | A desk | 0.39, 0.47 | 0.24 | Its machine's tunnel takes three times as much |

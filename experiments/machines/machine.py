@@ -4,6 +4,7 @@ machine.py run HOST CLOCK OUT            runs the machine's processes until SIGT
 machine.py echo HOST                     on CLOCK, an idle machine: answers the others' probes
 machine.py cut FAULTS OUTAGES            beside the benchmark: notes when a zone is cut off, and when its risk replica is back
 machine.py profile OUT LIBRARY FROM FOR  has async-profiler sample the machine's processes, from that Unix time on
+machine.py favour OUT FOR                every 3 s, gives deciding threads the next of: nothing, nice -10, a processor of their own
 machine.py pack OUT FROM FOR             after the run: keeps only that span, compressed
 """
 import contextlib
@@ -177,6 +178,19 @@ def profile(out: Path, library: str, unix_from: float, seconds: float) -> None:
                 link.recv(4096)
 
 
+def favour(out: Path, seconds: float) -> None:
+    own = processes(json.loads((out / "machine").read_text())["host"])
+    *others, last = everywhere = sorted(os.sched_getaffinity(0))
+    for _ in range(int(seconds / 3)):
+        time.sleep(3 - time.time() % 3)
+        turn = int(time.time() / 3) % 3
+        for task in (task for pid in own for task in Path(f"/proc/{pid}/task").glob("*")):
+            with contextlib.suppress(OSError):
+                decides = "/c" in (task / "comm").read_text()
+                os.setpriority(os.PRIO_PROCESS, int(task.name), -10 if decides and turn == 1 else 0)
+                os.sched_setaffinity(int(task.name), everywhere if turn < 2 else [last] if decides else others)
+
+
 def pack(out: Path, unix_from: float, seconds: float) -> None:
     """A line of marks is a thread, a kind, and three columns of differences. Times are microseconds of the machine's monotonic clock."""
     begin = time.monotonic_ns() + (unix_from - time.time()) * 1e9
@@ -208,6 +222,8 @@ if __name__ == "__main__":
             cut(Path(faults), Path(outages))
         case ["profile", out, library, unix_from, seconds]:
             profile(Path(out), library, float(unix_from), float(seconds))
+        case ["favour", out, seconds]:
+            favour(Path(out), float(seconds))
         case ["pack", out, unix_from, seconds]:
             pack(Path(out), float(unix_from), float(seconds))
         case _:
