@@ -87,7 +87,8 @@ public record Bundle(Path directory, MachineList machines) {
                     Integer.toString(machines.loadPort()),
                     "--wait=300",
                     "--threads=" + threads,
-                    "--warm-up=" + warmUp);
+                    "--warm-up=" + warmUp,
+                    "--tls=" + cluster.keys().isPresent());
             addProcess(
                     machines.load().get(index),
                     "load-" + (index + 1),
