@@ -77,3 +77,32 @@ Most of a replica's lag was its host's: the two publishers and the witness that 
 ### What went wrong
 
 The first start cost 56 of the sitting's 97 processor-hours, and gave nothing. Machines with 5 processors have just under 20 GB, so five replicas could not start, and our script went on without them. They now get a heap of 18 GB, and the script stops.
+
+## 2. With witnesses that publish
+
+The build was a54928fff with [1281](1281-one-layout-for-all-links.md), [1282](1282-copying-a-snapshot-quietly.md) and the core's changes of 210af3b2b. The venue had 163 processors again, of Zen 5 this time, and its hosts withheld 20 of them. The sitting cost 29 processor-hours.
+There were no publishers. Witnesses had 8 processors, front ends for orders 4, and the other front ends 5.
+
+**`target.toml` failed again,** with no wrong answer. It executed 496,000 a second in the fall and 526,000 without the zone, and 87,721 outcomes were late.
+
+**The witnesses can publish.** They ran 4.4 processors and sent up to 339 MB a second, and their bare echo still had a p99 of 28 ms. Market data's p99 fell from 53 s to 2.0, and drop copy's from 51 s to 7.9.
+The firm that was furthest behind read from a front end whose host withheld two of its five processors. The same happened to two risk replicas, of which one fell 14 s behind.
+
+**The fall is not evenly dear.** Its second half was carried in full, and nearly all shedding was in the first.
+
+| Seconds of the fall | What happens | µs a record on the quickest witness | On the quickest replica | Requests a second |
+|---|---|---|---|---|
+| 2 and 3 | Open orders fall from 2.9 million to 1.4. The compilers take a tenth of a processor | 2.2 | 1.7 to 1.9 | 380,000 |
+| 11 and 12 | Deleveraging, with 100,000 proposals a second | 2.5 to 2.8 | 2.2 | 260,000 |
+| 19 to 24 | | 1.2 to 1.5 | 1.0 to 1.1 | 600,000 |
+
+Three quarters of the proposals were copies or out of date. Each risk replica proposes everything, and the two that were behind went on at 25,000 a second after the prompt one had finished. We reckon those at 2% of a deciding thread, and left them, since they are what liquidates if the prompt one dies.
+
+**Neither a priority nor a processor of its own helps a deciding thread.** The three took turns of 3 s on the two snapshotters. These are the shares of the time in which that thread waited for a processor.
+
+| | As it is | `nice -10` | Alone on a processor, as far as our own threads go |
+|---|---|---|---|
+| The slower machine | 0.066 | 0.050 | 0.096 |
+| The quicker | 0.024 | 0.022 | 0.042 |
+
+What matters is the host. Machines of one kind took from 1.03 to 1.55 µs for the same records.

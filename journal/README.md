@@ -474,6 +474,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1240](1240-a-backstop.md) A backstop between the book and deleveraging
 - [1241](1241-two-invariants-restored.md) Two invariants restored
 - [1242](1242-corrections-as-built.md) Reversals and busts as built
+- [1281](1281-one-layout-for-all-links.md) The feed is laid out once for all links
+- [1282](1282-copying-a-snapshot-quietly.md) Copying a snapshot disturbs a witness less
 
 ## Bugs
 
