@@ -91,6 +91,23 @@ async function noAnswerLacksWhatIsOverTwoSecondsOld() {
   for (const read of reads) assert.ok(shows(await patiently(read)));
 }
 
+/** It has just been told of an order that the history lacks. */
+async function whatTheHistoryHasIsReadWhileItIsBehind() {
+  const trader = await newTrader(403);
+  await place(trader, SPOT, 'buy', 0.0019, 60_100);
+  const fill = (await patiently(() => trader.fetchMyTrades(SPOT))).at(-1);
+  const until = fill.timestamp;
+  await sleep(10);
+  await place(trader, SPOT, 'buy', 0.0021, 60_100);
+  await patiently(() => trader.fetchMyTrades(SPOT));
+  await whilePaused('history', async () => {
+    await place(trader, SPOT, 'buy', 0.0023, 60_100);
+    assert.equal((await patiently(() => trader.fetchMyTrades(SPOT, undefined, undefined, { until }))).at(-1).id, fill.id);
+    assert.equal((await patiently(() => trader.fetchClosedOrders(SPOT, undefined, undefined, { until }))).at(-1).id, fill.order);
+    await assert.rejects(trader.fetchMyTrades(SPOT));
+  });
+}
+
 /** The replicas still answer, and look just as they would if the venue went on without them. */
 async function aPrivateStreamEndsWhenItsRecordsStop() {
   const reader = await newReader(401);
@@ -111,6 +128,7 @@ await play(
   balancesDoNotWaitBehindReadsOfTheHistory,
   noKeyWaitsForRiskReplicas,
   noAnswerLacksWhatIsOverTwoSecondsOld,
+  whatTheHistoryHasIsReadWhileItIsBehind,
   aSilentFeedsBookIsRefusedAfterTwoSeconds,
   aPrivateStreamEndsWhenItsRecordsStop,
 );

@@ -53,7 +53,7 @@ record AccountPast(Markets markets, HistoryAccess.Visit history, Ids ids, Accoun
                     "");
         }
         if (page.fromNanos() == 0 || !query.has("cursor")) {
-            List<OrderState> orders = read(past -> past.endedOrders(books, endings, page));
+            List<OrderState> orders = readUpTo(page.throughNanos(), past -> past.endedOrders(books, endings, page));
             if (page.fromNanos() == 0 || orders.size() < page.limit()) {
                 return ended(orders.stream(), page.after(orders, OrderState::changedNanos), false);
             }
@@ -71,13 +71,16 @@ record AccountPast(Markets markets, HistoryAccess.Visit history, Ids ids, Accoun
                 .isPresent();
         List<OrderState> newer = isAmongOlder
                 ? List.of()
-                : read(past -> past.endedOrders(books, endings.placedWithin(page.fromNanos(), Long.MAX_VALUE), page));
+                : readUpTo(
+                        page.throughNanos(),
+                        past -> past.endedOrders(books, endings.placedWithin(page.fromNanos(), Long.MAX_VALUE), page));
         if (newer.size() == page.limit()) {
             return ended(newer.stream(), page.after(newer, OrderState::changedNanos), false);
         }
         Page rest = isAmongOlder ? page : new Page(page.fromNanos(), endNanos(query), 0, page.limit() - newer.size());
-        List<OrderState> older =
-                read(past -> past.endedOrders(books, endings.placedWithin(0, page.fromNanos() - 1), rest));
+        List<OrderState> older = readUpTo(
+                rest.throughNanos(),
+                past -> past.endedOrders(books, endings.placedWithin(0, page.fromNanos() - 1), rest));
         return ended(Stream.concat(newer.stream(), older.stream()), rest.after(older, OrderState::changedNanos), true);
     }
 
@@ -108,8 +111,8 @@ record AccountPast(Markets markets, HistoryAccess.Visit history, Ids ids, Accoun
     }
 
     private JsonObject fills(AccountHistory.Books books, OrderState.Id order, Page page) {
-        List<AccountHistory.Fill> fills = read(past -> past.fills(books, order, page));
-        Ids names = idsOf(fills.stream().map(AccountHistory.Fill::order));
+        List<AccountHistory.Fill> fills = readUpTo(page.throughNanos(), past -> past.fills(books, order, page));
+        Ids names = idsOf(fills.stream().map(AccountHistory.Fill::order), page.throughNanos());
         return Documents.page(
                 fills.stream()
                         .map(fill -> AccountDocuments.execution(fill, markets.withId(fill.instrumentId()), names)),
@@ -170,21 +173,40 @@ record AccountPast(Markets markets, HistoryAccess.Visit history, Ids ids, Accoun
     }
 
     <T> T read(long leastSequence, Question<T> question) {
+        return read(leastSequence, Long.MAX_VALUE, question);
+    }
+
+    private <T> T readUpTo(long endNanos, Question<T> question) {
+        return read(0, endNanos, question);
+    }
+
+    private <T> T read(long leastSequence, long endNanos, Question<T> question) {
         return history.read(
-                leastSequence, sql -> question.ask(new AccountHistory(sql, account.accountId(), markets::valueOf)));
+                leastSequence,
+                endNanos,
+                sql -> question.ask(new AccountHistory(sql, account.accountId(), markets::valueOf)));
     }
 
     private Stream<JsonObject> documents(List<OrderState> orders) {
-        Ids names = idsOf(orders.stream().map(OrderState::id));
+        long newestNanos =
+                orders.stream().mapToLong(OrderState::acceptedNanos).max().orElse(0);
+        Ids names = idsOf(orders.stream().map(OrderState::id), newestNanos);
         return orders.stream()
                 .map(order -> AccountDocuments.order(
                         order, markets.withId(order.terms().instrumentId()), names));
     }
 
     Ids idsOf(Stream<OrderState.Id> orders) {
+        return idsOf(orders, Long.MAX_VALUE);
+    }
+
+    /** @param placedNanos none of them is newer */
+    private Ids idsOf(Stream<OrderState.Id> orders, long placedNanos) {
         List<OrderState.Id> doubtful =
                 orders.filter(ids::mayBeForgotten).distinct().toList();
-        return doubtful.isEmpty() ? ids : new Ids(ids.timelines(), read(past -> past.acceptances(doubtful)));
+        return doubtful.isEmpty()
+                ? ids
+                : new Ids(ids.timelines(), readUpTo(placedNanos, past -> past.acceptances(doubtful)));
     }
 
     AccountHistory.Books books(Query query) {

@@ -33,6 +33,7 @@ final class HistoryAccess {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PROMPT_MILLIS = 200;
     private static final int THREADS_PER_ACCOUNT = 2;
+    private static final String OUT_OF_DATE = "the history is not up to date just now";
 
     /** From {@link #ask}. Its caller tries again shortly, and holds none of the few threads meanwhile. */
     static final class NotYet extends RuntimeException {
@@ -64,16 +65,21 @@ final class HistoryAccess {
             sequence = leastSequence;
         }
 
-        <T> T read(long leastSequence, Reading<T> reading) {
+        /** @param endNanos nothing later can change the answer, so a history that is past it will do, however far behind it is */
+        <T> T read(long leastSequence, long endNanos, Reading<T> reading) {
             for (long startNanos = System.nanoTime();
                     System.nanoTime() - startNanos < CATCH_UP_NANOS && leftNanos() > 0;
                     LockSupport.parkNanos(POLL_NANOS)) {
                 Optional<Found<T>> found = readInTurn(
-                                accountId, () -> dueNanos(receivedNanos), Math.max(sequence, leastSequence), reading)
+                                accountId,
+                                () -> dueNanos(receivedNanos),
+                                Math.max(sequence, leastSequence),
+                                endNanos,
+                                reading)
                         .completeOnTimeout(Optional.empty(), leftNanos(), TimeUnit.NANOSECONDS)
                         .join();
                 if (found.isPresent()) {
-                    sequence = found.get().sequence();
+                    sequence = Math.max(sequence, found.get().sequence());
                     return found.get().value();
                 }
             }
@@ -107,14 +113,14 @@ final class HistoryAccess {
     /** @param neededNanos the answer would be wrong if the history ended well before this, or before now if that is earlier */
     <T> T ask(Market market, long neededNanos, long receivedNanos, Question<T> question) {
         long dueNanos = Math.min(neededNanos, dueNanos(receivedNanos));
-        return read(dueNanos, 0, about(market, question))
+        return read(dueNanos, 0, Long.MAX_VALUE, about(market, question))
                 .orElseThrow(() -> System.nanoTime() - receivedNanos < CATCH_UP_NANOS ? new NotYet() : outOfDate())
                 .value();
     }
 
     /** For a sum over a day, in which the last seconds hardly count. */
     <T> T askAtOnce(Market market, Question<T> question) {
-        return read(markets.venueNanos() - STALE_NANOS, 0, about(market, question))
+        return read(markets.venueNanos() - STALE_NANOS, 0, Long.MAX_VALUE, about(market, question))
                 .orElseThrow(HistoryAccess::outOfDate)
                 .value();
     }
@@ -134,20 +140,21 @@ final class HistoryAccess {
 
     /** For what an answer can do without. It does not block. */
     <T> CompletableFuture<Optional<T>> readIfPrompt(int accountId, Reading<T> reading) {
-        return readInTurn(accountId, () -> markets.venueNanos() - STALE_NANOS, 0, reading)
+        return readInTurn(accountId, () -> markets.venueNanos() - STALE_NANOS, 0, Long.MAX_VALUE, reading)
                 .completeOnTimeout(Optional.empty(), PROMPT_MILLIS, TimeUnit.MILLISECONDS)
                 .handle((found, unavailable) -> unavailable == null ? found.map(Found::value) : Optional.empty());
     }
 
     /** One that has been completed before its turn is not made. */
     private <T> CompletableFuture<Optional<Found<T>>> readInTurn(
-            int accountId, LongSupplier dueNanos, long leastSequence, Reading<T> reading) {
+            int accountId, LongSupplier dueNanos, long leastSequence, long endNanos, Reading<T> reading) {
         return CompletableFuture.supplyAsync(
-                () -> read(dueNanos.getAsLong(), leastSequence, reading), turns.of(accountId, accountThreads));
+                () -> read(dueNanos.getAsLong(), leastSequence, endNanos, reading),
+                turns.of(accountId, accountThreads));
     }
 
-    /** Is empty unless the history has reached that time and that record. Refuses if it is far short of the time. */
-    private <T> Optional<Found<T>> read(long dueNanos, long leastSequence, Reading<T> reading) {
+    /** Is empty unless the history has reached that time and that record, or is past the end. Refuses if it is far short of the time. */
+    private <T> Optional<Found<T>> read(long dueNanos, long leastSequence, long endNanos, Reading<T> reading) {
         long hopefulNanos = Math.min(dueNanos, markets.venueNanos() - STALE_NANOS);
         Sql sql = idle.poll();
         try {
@@ -161,18 +168,22 @@ final class HistoryAccess {
                 // file.
             }
             Optional<Progress> sound = found.filter(progress -> progress.clusterId() == settings.clusterId()
-                    && progress.abandonedAfter().isEmpty()
-                    && progress.timeNanos() >= hopefulNanos);
-            Optional<Found<T>> answer = sound.isPresent()
-                            && sound.get().sequence() >= leastSequence
-                            && sound.get().timeNanos() >= dueNanos
+                    && progress.abandonedAfter().isEmpty());
+            Optional<Found<T>> answer = sound.filter(progress -> progress.timeNanos() > endNanos
+                                    || (progress.sequence() >= leastSequence && progress.timeNanos() >= dueNanos))
+                            .isPresent()
                     ? Optional.of(new Found<>(reading.read(sql), sound.get().sequence()))
                     : Optional.empty();
             sql.commit();
             idle.add(sql);
             sql = null;
             isFailing.set(false);
-            return sound.map(progress -> answer).orElseThrow(HistoryAccess::outOfDate);
+            long reachedNanos = sound.orElseThrow(HistoryAccess::outOfDate).timeNanos();
+            if (answer.isEmpty() && reachedNanos < hopefulNanos) {
+                throw Refusal.unavailable(OUT_OF_DATE + "; it is complete up to the endTime "
+                        + (TimeUnit.NANOSECONDS.toMillis(reachedNanos) - 1));
+            }
+            return answer;
         } catch (SQLTimeoutException e) {
             throw Refusal.unavailable(
                     "the search of the history has taken too long; narrow it with startTime and endTime");
@@ -187,6 +198,6 @@ final class HistoryAccess {
     }
 
     private static Refusal outOfDate() {
-        return Refusal.unavailable("the history is not up to date just now");
+        return Refusal.unavailable(OUT_OF_DATE);
     }
 }
