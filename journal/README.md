@@ -476,6 +476,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1242](1242-corrections-as-built.md) Reversals and busts as built
 - [1281](1281-one-layout-for-all-links.md) The feed is laid out once for all links
 - [1282](1282-copying-a-snapshot-quietly.md) Copying a snapshot disturbs a witness less
+- [1320](1320-packing-the-history.md) Packing the history
+- [1321](1321-one-batch-on-several-connections.md) One batch on several connections
 
 ## Bugs
 

@@ -23,7 +23,7 @@ class HistoryLagTest extends HistoryScene {
         form();
         cluster.process(HISTORY).kill();
         try (LiveNode node = LiveNode.embedded(cluster.config(), HISTORY)) {
-            HistoryRole.start(withWrongClock(node), DatabaseFile.read(DatabaseFile.beside(cluster.clusterFile())));
+            HistoryRole.start(withWrongClock(node), DatabaseFile.beside(cluster.clusterFile()));
             Await.until("a ready history", PATIENCE, () -> status(HISTORY).whyNotReady());
 
             aheadNanos.set(-aheadNanos.get());

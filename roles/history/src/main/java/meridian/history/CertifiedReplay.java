@@ -21,7 +21,7 @@ import org.agrona.DirectBuffer;
 final class CertifiedReplay implements RecordHandler {
     /** @param rowsHeld in all, while they wait for a checkpoint */
     record Limits(int rowsPerBatch, int rowsHeld) {
-        static final Limits USUAL = new Limits(100_000, 2_000_000);
+        static final Limits USUAL = new Limits(250_000, 2_000_000);
     }
 
     static final class RecordFailure extends RuntimeException {

@@ -1,9 +1,11 @@
 package meridian.history;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -24,6 +26,7 @@ final class DatabaseThread implements AutoCloseable {
     private final Admin admin;
     private final Database database;
     private final HistoryWriter writer;
+    private final Optional<Retention> retention;
     private final Runnable onWritten;
     private final AtomicLong waitingRows = new AtomicLong();
     private final AtomicLong writtenRows = new AtomicLong();
@@ -34,12 +37,18 @@ final class DatabaseThread implements AutoCloseable {
     private volatile Optional<String> trouble = Optional.empty();
     private volatile long sequence;
     private volatile long timeNanos;
+    private volatile boolean isPacked;
 
-    DatabaseThread(Node node, Database database, Runnable onWritten) {
+    DatabaseThread(Node node, Database database, Optional<Duration> kept, Runnable onWritten) {
         this.database = database;
         this.onWritten = onWritten;
         admin = node.admin();
-        writer = new HistoryWriter(database, node.cluster().id());
+        writer = new HistoryWriter(
+                database, node.cluster().id(), reason -> admin.event("history_layout_postponed", 0, reason));
+        admin.gauge("history_packed", "1 if the last batch was written in the packed layout", () -> isPacked ? 1 : 0);
+        Executor background = work -> new Daemons("retention").newThread(work).start();
+        retention =
+                kept.map(days -> new Retention(database, days, background, (kind, text) -> admin.event(kind, 0, text)));
         admin.gauge("sequence", "The last record that the database has", () -> sequence);
         admin.counter("history_rows", "Rows that this process has written", writtenRows::get);
         admin.readiness("database", () -> trouble);
@@ -97,7 +106,9 @@ final class DatabaseThread implements AutoCloseable {
         }
         sequence = batch.through();
         timeNanos = batch.timeNanos();
+        isPacked = writer.packs();
         writtenRows.addAndGet(batch.rowCount());
+        retention.ifPresent(pruning -> pruning.onWritten(batch.through(), batch.timeNanos()));
     }
 
     private <T> T untilDone(SqlCall<T> work) {

@@ -1,6 +1,8 @@
 package meridian.history;
 
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +41,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class HistoryRole implements Duty {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryRole.class);
-    private static final int MOST_WAITING_ROWS = 500_000;
+    private static final int MOST_WAITING_ROWS = 750_000;
     private static final int RECORDS_PER_CYCLE = 4_096;
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long READY_LAG_SECONDS = 10;
@@ -71,7 +73,7 @@ public final class HistoryRole implements Duty {
     private CertifiedReplay replay;
     private long nextStartNanos;
 
-    private HistoryRole(Node node, Network network, Database target) {
+    private HistoryRole(Node node, Network network, Database target, Optional<Duration> retention) {
         this.node = node;
         List<InetSocketAddress> addresses = node.site().nodes(NodeRole.RELAY).stream()
                 .map(NodeConfig::peerAddress)
@@ -82,15 +84,18 @@ public final class HistoryRole implements Duty {
         peers = new PeerClient(network, node.clock());
         survey = new WitnessSurvey(node, peers, checkpoints);
         cores = new CoreSource(node, peers, mailbox, stamp -> stamp.isForeignTo(timelines));
-        database = new DatabaseThread(node, target, network::wakeUp);
+        database = new DatabaseThread(node, target, retention, network::wakeUp);
         startedNanos = node.clock().nanoTime();
         venueTime = new VenueTime(heads, startedNanos);
         nextStartNanos = startedNanos;
     }
 
-    public static void start(Node node, DatabaseFile.Settings settings) {
+    /** @param file its {@link DatabaseFile} */
+    public static void start(Node node, Path file) {
+        Database target = Database.of(DatabaseFile.read(file));
+        Optional<Duration> retention = DatabaseFile.retention(file);
         Network network = node.newNetwork();
-        HistoryRole role = new HistoryRole(node, network, Database.of(settings));
+        HistoryRole role = new HistoryRole(node, network, target, retention);
         node.admin().gauge("history_lag_seconds", "How old the last record in the database is", role::lagSeconds);
         node.admin().readiness("history", role::whyNotReady);
         node.run("history", network, role);

@@ -49,7 +49,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LedgerTest {
     private static final int RECORDS = 40_000;
     private static final int HALF = RECORDS / 2;
-    private static final long CLUSTER = 7;
+    static final long CLUSTER = 7;
     private static final GeneratedVenue VENUE = new GeneratedVenue(1, RECORDS);
 
     @TempDir

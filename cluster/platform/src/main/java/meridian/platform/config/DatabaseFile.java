@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -12,6 +13,8 @@ import java.util.Set;
 /** Says where the history's database is. It is apart from the cluster file, since most machines must not have its password. */
 public final class DatabaseFile {
     private static final int POSTGRES_PORT = 5432;
+    private static final String RETENTION = "keep_unfilled_orders_days";
+    private static final int MOST_DAYS = 36_500;
     private static final Set<String> LOOPBACK = Set.of("127.0.0.1", "localhost", "::1", "[::1]");
 
     public sealed interface Settings {}
@@ -37,10 +40,10 @@ public final class DatabaseFile {
     public static Settings read(Path file) {
         TomlTable table = new TomlTable(file.toString(), parse(file));
         if (table.has("file")) {
-            table.allowOnly(List.of("file"));
+            table.allowOnly(List.of("file", RETENTION));
             return new Embedded(file.resolveSibling(table.path("file", "history.db")));
         }
-        table.allowOnly(List.of("host", "port", "database", "user", "password", "authority"));
+        table.allowOnly(List.of("host", "port", "database", "user", "password", "authority", RETENTION));
         if (table.content().path("host").asText().matches("(?s).*[/@=].*")) {
             throw table.refusal("host", "must be a name or an address alone"); // A URL may hold the password.
         }
@@ -62,6 +65,14 @@ public final class DatabaseFile {
                 table.has("authority")
                         ? Optional.of(file.resolveSibling(table.path("authority", "postgres.pem")))
                         : Optional.empty());
+    }
+
+    /** How long orders that never traded are kept after their cancels; empty for ever. */
+    public static Optional<Duration> retention(Path file) {
+        TomlTable table = new TomlTable(file.toString(), parse(file));
+        return table.has(RETENTION)
+                ? Optional.of(Duration.ofDays(table.number(RETENTION, 1, MOST_DAYS)))
+                : Optional.empty();
     }
 
     private static JsonNode parse(Path file) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +44,17 @@ class DatabaseFileTest {
                         refusal -> assertThat(refusal.getMessage().replace(directory.toString(), ""))
                                 .contains(cause)
                                 .doesNotContain("90210"));
+    }
+
+    @Test
+    void ordersAreKeptForEverUnlessItGivesAPositiveNumberOfDays() throws IOException {
+        Path file = directory.resolve("history.toml");
+        read(SERVER);
+        assertThat(DatabaseFile.retention(file)).isEmpty();
+        read(SERVER + "keep_unfilled_orders_days = 90");
+        assertThat(DatabaseFile.retention(file)).contains(Duration.ofDays(90));
+        read("file = 'history.db'\nkeep_unfilled_orders_days = 0");
+        assertThatThrownBy(() -> DatabaseFile.retention(file)).hasMessageContaining("a whole number from 1");
     }
 
     private DatabaseFile.Settings read(String text) throws IOException {

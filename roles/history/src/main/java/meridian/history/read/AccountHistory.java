@@ -100,42 +100,30 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
     /** By the time at which they ended. An order whose acceptance the history lacks is left out. */
     public List<OrderState> endedOrders(Books books, Endings wanted, Page page) throws SQLException {
         long startNanos = System.nanoTime();
+        OrderSearch search = search();
         String ended = """
                 select * from (
-                    select time_nanos, session_id, order_ref from fills
+                    select time_nanos, account_id, session_id, order_ref from fills
                     where ? and account_id = ? and time_nanos between ? and ? and open_quantity = 0 and %1$s
                     union all
-                    select time_nanos, session_id, order_ref from order_events
-                    where ? and account_id = ? and time_nanos between ? and ? and event = 'Cancelled') as e
+                    select time_nanos, account_id, session_id, order_ref from %2$s and ?) as e
                 where (
-                    select count(*) from order_events a
-                    where a.account_id = ? and a.session_id = e.session_id and a.order_ref = e.order_ref
-                        and a.event = 'Accepted' and a.%1$s and a.time_nanos between ? and ?
-                        and case when a.trigger_kind is null then ? else ? or (? and exists (
-                            select 1 from order_events t
-                            where t.account_id = a.account_id and t.session_id = a.session_id
-                                and t.order_ref = a.order_ref and t.event = 'Triggered')) end) > 0
-                order by 1 desc, 2 desc, 3 desc""".formatted(books.condition());
-        List<OrderState.Id> ids = inSlices(
-                page,
-                "fills where open_quantity = 0 and",
-                (from, through) -> sql.list(
-                        ended,
-                        AccountHistory::orderId,
-                        wanted.filled(),
-                        accountId,
-                        from,
-                        through,
-                        wanted.cancelled(),
-                        accountId,
-                        from,
-                        through,
-                        accountId,
-                        wanted.placedFromNanos(),
-                        wanted.placedThroughNanos(),
-                        wanted.plain(),
-                        wanted.stops(),
-                        wanted.plain()));
+                    select count(*) from %3$s and %1$s and time_nanos between ? and ?
+                        and case when trigger_kind is null then ? else ? or (? and (select count(*) from %4$s) > 0) end) > 0
+                order by 1 desc, 3 desc, 4 desc""".formatted(
+                books.condition(), search.cancels(), search.event("Accepted", "e"), search.event("Triggered", "e"));
+        List<OrderState.Id> ids = inSlices(page, "fills where open_quantity = 0 and", (from, through) -> {
+            List<Object> values = new ArrayList<>(List.of(wanted.filled(), accountId, from, through));
+            values.addAll(search.valuesForCancels(from, through));
+            values.addAll(List.of(
+                    wanted.cancelled(),
+                    wanted.placedFromNanos(),
+                    wanted.placedThroughNanos(),
+                    wanted.plain(),
+                    wanted.stops(),
+                    wanted.plain()));
+            return sql.list(ended, AccountHistory::orderId, values.toArray());
+        });
         List<OrderState> orders = new ArrayList<>();
         for (OrderState.Id id : ids) {
             requireTimeLeft(startNanos);
@@ -159,7 +147,7 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
             }
         };
         sql.forEach(
-                "select * from order_events where account_id = ? and session_id = ? and order_ref = ? order by sequence, event = 'Cancelled', event",
+                "select * from " + search().eventsOfOrder() + " order by sequence, event = 'Cancelled', event",
                 found,
                 accountId,
                 id.sessionId(),
@@ -186,9 +174,10 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
     }
 
     private long ofAcceptance(String column, OrderState.Id id) throws SQLException {
-        return numberOrZero(
-                "select " + column
-                        + " from order_events where account_id = ? and session_id = ? and order_ref = ? and event = 'Accepted' limit 1",
+        OrderSearch search = search();
+        return search.numberOrZero(
+                "select (select %s from %s limit 1) from (select ? as account_id, ? as session_id, ? as order_ref) as o"
+                        .formatted(column, search.event("Accepted", "o")),
                 accountId,
                 id.sessionId(),
                 id.orderRef());
@@ -196,21 +185,11 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
 
     /** The number of the record that accepted the session's newest order, or 0. */
     public long newestAcceptance(int sessionId) throws SQLException {
-        return numberOrZero(
-                "select sequence from order_events where account_id = ? and session_id = ? and event = 'Accepted' order by order_ref desc limit 1",
-                accountId,
-                sessionId);
+        return search().newestAcceptance(sessionId);
     }
 
     public Optional<OrderState.Id> newestWithTag(String tag, Books books) throws SQLException {
-        return sql.list("""
-                select session_id, order_ref from order_events t
-                where account_id = ? and tag = ? and (
-                    select count(*) from order_events a
-                    where a.account_id = t.account_id and a.session_id = t.session_id and a.order_ref = t.order_ref
-                        and a.event = 'Accepted' and a.%s) > 0
-                order by sequence desc limit 1""".formatted(books.condition()), AccountHistory::orderId, accountId, tag).stream()
-                .findFirst();
+        return search().newestWithTag(tag, books.condition());
     }
 
     /**
@@ -221,17 +200,13 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
     public List<Fill> fills(Books books, OrderState.Id order, Page page) throws SQLException {
         return sql.list(
                 """
-                select *, coalesce((
-                    select tag from order_events r
-                    where r.account_id = f.account_id and r.session_id = f.session_id and r.order_ref = f.order_ref
-                        and r.event = 'Replaced' and r.tag is not null and r.sequence <= f.sequence
-                    order by r.sequence desc limit 1), (
-                    select tag from order_events a
-                    where a.account_id = f.account_id and a.session_id = f.session_id and a.order_ref = f.order_ref and a.event = 'Accepted'
-                    limit 1)) as tag
+                select *, coalesce(
+                    (select tag from %s and sequence <= f.sequence order by sequence desc limit 1), (select tag from %s limit 1)) as tag
                 from fills f
                 where account_id = ? and time_nanos between ? and ? and %s %s
                 order by time_nanos desc, execution_id desc limit ? offset ?""".formatted(
+                        search().newTags("f"),
+                        search().event("Accepted", "f"),
                         books.condition(),
                         order == null
                                 ? ""
@@ -329,9 +304,7 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
             requireTimeLeft(startNanos);
             long from = Math.max(
                     page.fromNanos(),
-                    Math.max(
-                            timeOfRow(fillsWhere, through, size),
-                            timeOfRow("order_events where event = 'Cancelled' and", through, size)));
+                    Math.max(timeOfRow(fillsWhere, through, size), search().timeOfCancel(through, size)));
             rows.addAll(period.newestFirst(from, through));
             if (rows.size() < page.skipped()) {
                 break; // All that earlier pages have had of that time are in the first slice, so this is no true
@@ -350,18 +323,16 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
 
     /** That of the account's row which has so many between it and the given time, or 0. */
     private long timeOfRow(String rowsWhere, long throughNanos, int newerRows) throws SQLException {
-        return numberOrZero(
-                "select time_nanos from " + rowsWhere
-                        + " account_id = ? and time_nanos <= ? order by time_nanos desc limit 1 offset ?",
-                accountId,
-                throughNanos,
-                newerRows);
+        return search().numberOrZero(
+                        "select time_nanos from " + rowsWhere
+                                + " account_id = ? and time_nanos <= ? order by time_nanos desc limit 1 offset ?",
+                        accountId,
+                        throughNanos,
+                        newerRows);
     }
 
-    private long numberOrZero(String select, Object... values) throws SQLException {
-        return sql.list(select, row -> row.getLong(1), values).stream()
-                .findFirst()
-                .orElse(0L);
+    private OrderSearch search() throws SQLException {
+        return new OrderSearch(sql, accountId);
     }
 
     static Fill fill(ResultSet row, String tag) throws SQLException {

@@ -2,6 +2,7 @@ package meridian.history.rows;
 
 import java.util.EnumMap;
 import java.util.Map;
+import meridian.core.Core;
 
 /** The rows of a run of records, which go into the database in one transaction. */
 public final class Batch {
@@ -15,6 +16,7 @@ public final class Batch {
     private long through;
     private long timeNanos;
     private int rowCount;
+    private int finalVersion;
 
     Batch(long after) {
         this.after = after;
@@ -24,6 +26,11 @@ public final class Batch {
     void extendThrough(long sequence, long recordNanos) {
         through = sequence;
         timeNanos = recordNanos;
+    }
+
+    Batch endedAt(Core core) {
+        finalVersion = core.control().version().finalised();
+        return this;
     }
 
     /** Begins a row of the last record. */
@@ -56,6 +63,11 @@ public final class Batch {
 
     public long timeNanos() {
         return timeNanos;
+    }
+
+    /** The cluster version that was final at its end. */
+    public int finalVersion() {
+        return finalVersion;
     }
 
     public int rowCount() {

@@ -108,7 +108,7 @@ public final class Recorder implements RecordHandler {
 
     /** Returns all that has been recorded since the last call. */
     public Batch cut() {
-        Batch finished = batch;
+        Batch finished = batch.endedAt(core);
         batch = new Batch(finished.through());
         return finished;
     }

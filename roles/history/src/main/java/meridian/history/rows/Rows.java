@@ -18,7 +18,11 @@ public final class Rows {
     private final boolean[] isText;
 
     Rows(Table table) {
-        width = table.columns().size();
+        this(table.columns().size());
+    }
+
+    Rows(int width) {
+        this.width = width;
         isText = new boolean[width];
     }
 

@@ -31,9 +31,9 @@ public enum Table {
     }
 
     /** The statement that adds one row. */
-    public String insertion() {
+    public String insertion(String into) {
         return "insert into %s (%s) values (%s)"
-                .formatted(label(), String.join(", ", columns), "?" + ", ?".repeat(columns.size() - 1));
+                .formatted(into, String.join(", ", columns), "?" + ", ?".repeat(columns.size() - 1));
     }
 
     public String label() {

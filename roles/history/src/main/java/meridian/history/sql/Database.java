@@ -38,7 +38,12 @@ public interface Database {
     /** Fails while a dump is being loaded, when its tables could be taken for those of a new database. */
     void requireWhole(Sql sql) throws SQLException;
 
-    /** The hidden column that tells two equal rows apart. */
+    /** Whether it can have the {@link PackedLayout}. */
+    default boolean canPack() {
+        return false;
+    }
+
+    /** The hidden columns that tell two equal rows apart. */
     String rowId();
 
     void insert(Sql sql, Table table, Rows rows) throws SQLException;

@@ -5,6 +5,11 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.history.HistoryException;
 import meridian.history.rows.Batch;
 import meridian.history.rows.Table;
@@ -42,12 +47,12 @@ public final class Mending implements AutoCloseable {
         List<StoredRows.Difference> differences = new ArrayList<>();
         for (Table table : Table.values()) {
             if (!stored.containsKey(table)) {
-                stored.put(table, new StoredRows(reading, table, database.rowId(), right.after()));
+                stored.put(table, new StoredRows(reading, table, right.after()));
             }
             differences.add(stored.get(table).compare(right, through));
         }
         differences.removeIf(
-                found -> found.missing().isEmpty() && found.surplusIds().isEmpty());
+                found -> found.missing().isEmpty() && found.surplus().isEmpty());
         if (!differences.isEmpty()) {
             try (Sql sql = database.connectToMaintain()) {
                 claim(sql, right.after(), through, differences);
@@ -85,7 +90,7 @@ public final class Mending implements AutoCloseable {
                                         .mapToLong(found -> found.missing().size())
                                         .sum(),
                                 differences.stream()
-                                        .mapToLong(found -> found.surplusIds().size())
+                                        .mapToLong(found -> found.surplus().size())
                                         .sum())
                         == 1;
         if (!isUnchanged) {
@@ -95,12 +100,39 @@ public final class Mending implements AutoCloseable {
 
     private void correct(Sql sql, StoredRows.Difference difference) throws SQLException {
         Table table = difference.table();
-        for (Object id : difference.surplusIds()) {
-            setAside.merge(
-                    table, Upkeep.setAside(sql, table, Timelines.NO_ID, database.rowId() + " = ?", id), Long::sum);
+        for (List<Object> row : difference.surplus()) {
+            setAside.merge(table, setOneAside(sql, table, row), Long::sum);
         }
-        sql.updateForEach(table.insertion(), difference.missing().stream().map(List::toArray));
+        sql.updateForEach(
+                table.insertion(PackedLayout.storing(sql, table)),
+                difference.missing().stream().map(List::toArray));
         added.merge(table, (long) difference.missing().size(), Long::sum);
+    }
+
+    /** It goes by the row's values, since an event in a pack has no ID. */
+    private long setOneAside(Sql sql, Table table, List<Object> row) throws SQLException {
+        List<String> columns = table.columns();
+        if (table == Table.ORDER_EVENTS && PackedLayout.isOf(sql)) {
+            ToLongFunction<String> number = column -> (Long) row.get(columns.indexOf(column));
+            PackedLayout.unpackOrder(
+                    sql,
+                    number.applyAsLong("account_id"),
+                    number.applyAsLong("session_id"),
+                    number.applyAsLong("order_ref"),
+                    number.applyAsLong("sequence"));
+        }
+        String equal = IntStream.range(0, columns.size())
+                .mapToObj(column -> columns.get(column) + (row.get(column) == null ? " is null" : " = ?"))
+                .collect(Collectors.joining(" and "));
+        return Upkeep.setAside(
+                sql,
+                table,
+                Timelines.NO_ID,
+                "%1$s and (%2$s) in (select %2$s from %3$s where %1$s limit 1)"
+                        .formatted(equal, database.rowId(), PackedLayout.storing(sql, table)),
+                Stream.concat(row.stream(), row.stream())
+                        .filter(Objects::nonNull)
+                        .toArray());
     }
 
     @Override

@@ -1,25 +1,18 @@
 package meridian.history.sql;
 
-import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.history.rows.Rows;
 import meridian.history.rows.Table;
 import meridian.platform.config.DatabaseFile;
 import org.agrona.CloseHelper;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyIn;
 import org.postgresql.ds.PGSimpleDataSource;
 
 final class PostgresDatabase implements Database {
 
     private static final int SERVING_SECONDS = 5;
-
-    /** The server works on one piece while the next is written. */
-    private static final int PIECE_CHARS = 64 << 10;
 
     private final DatabaseFile.Server server;
     private final int patienceSeconds;
@@ -36,7 +29,10 @@ final class PostgresDatabase implements Database {
 
     @Override
     public Sql connectToAppend() throws SQLException {
-        return new Sql(leavingNoLocks(promptSource()).getConnection());
+        PGSimpleDataSource source = leavingNoLocks(promptSource());
+        // A plan that is made while a month is still empty would go on reading all of it.
+        source.setOptions(source.getOptions() + " -c enable_seqscan=off -c enable_bitmapscan=off -c jit=off");
+        return new Sql(source.getConnection());
     }
 
     private PGSimpleDataSource leavingNoLocks(PGSimpleDataSource source) {
@@ -96,63 +92,47 @@ final class PostgresDatabase implements Database {
     @Override
     public void requireWhole(Sql sql) throws SQLException {
         String[] tables = Stream.concat(
-                        Stream.of("progress", "candles", "mark_candles"),
+                        Stream.of(
+                                "progress",
+                                "candles",
+                                "mark_candles",
+                                PackedLayout.FILLS,
+                                PackedLayout.PACKS,
+                                PackedLayout.EVENT_ROWS,
+                                "order_pruning",
+                                "unfinished_parts"),
                         Stream.of(Table.values()).map(Table::label))
                 .toArray(String[]::new);
         List<String> unfinished = sql.list("""
-                select name from unnest(?) as name
-                where to_regclass(name) is not null and not exists (select from pg_index where indrelid = to_regclass(name))""", row -> row.getString(1), (Object) tables);
+                with named as (select to_regclass(name) as id from unnest(?) as name)
+                select relname from pg_class
+                where oid = any (array(select id from named union all select inhrelid from pg_inherits join named on inhparent = id))
+                    and relkind <> 'v' and not exists (select from pg_index where indrelid = pg_class.oid)""", row -> row.getString(1), (Object) tables);
         if (!unfinished.isEmpty()) {
             throw new SQLException(
                     "a dump has not been loaded to its end, since the table " + unfinished.get(0) + " has no index");
         }
+        if (!sql.list("""
+                select 1 where to_regclass('order_packs') is not null and (
+                    obj_description(to_regclass('flyway_schema_history'), 'pg_class') is distinct from 'packed'
+                    or not exists (select from pg_index where indrelid = to_regclass('stored_fills') and indisprimary))""", row -> true).isEmpty()) {
+            throw new SQLException("a dump has not been loaded to its end, or into a database that was not empty");
+        }
+    }
+
+    @Override
+    public boolean canPack() {
+        return true;
     }
 
     @Override
     public String rowId() {
-        return "ctid";
+        return "tableoid, ctid";
     }
 
     @Override
     public void insert(Sql sql, Table table, Rows rows) throws SQLException {
-        CopyIn copy = sql.connection()
-                .unwrap(PGConnection.class)
-                .getCopyAPI()
-                .copyIn("copy " + table.label() + " (" + String.join(", ", table.columns())
-                        + ") from stdin (format csv)");
-        StringBuilder piece = new StringBuilder();
-        int[] order = byAccount(table, rows);
-        for (int place = 0; place < order.length; place++) {
-            appendLine(piece, rows, order[place]);
-            if (piece.length() >= PIECE_CHARS || place == order.length - 1) {
-                byte[] bytes = piece.toString().getBytes(StandardCharsets.UTF_8);
-                copy.writeToCopy(bytes, 0, bytes.length);
-                piece.setLength(0);
-            }
-        }
-        copy.endCopy();
-    }
-
-    /** The server spends most of its time in the indexes, which begin with the account, and is quicker going through them in order. */
-    private static int[] byAccount(Table table, Rows rows) {
-        int column = table.columns().indexOf("account_id");
-        return IntStream.range(0, rows.count())
-                .mapToLong(row -> column < 0 ? row : (rows.number(row, column) << Integer.SIZE) + row)
-                .sorted()
-                .mapToInt(key -> (int) key)
-                .toArray();
-    }
-
-    private static void appendLine(StringBuilder csv, Rows rows, int row) {
-        for (int column = 0; column < rows.width(); column++) {
-            String text = rows.text(row, column);
-            if (text != null) {
-                csv.append('"').append(text.replace("\"", "\"\"")).append('"');
-            } else if (rows.number(row, column) != Rows.NULL) {
-                csv.append(rows.number(row, column));
-            }
-            csv.append(column == rows.width() - 1 ? '\n' : ',');
-        }
+        Copy.in(sql, table.label(), table.columns(), rows, Copy.sortedBy("account_id", table, rows));
     }
 
     private PGSimpleDataSource source() {

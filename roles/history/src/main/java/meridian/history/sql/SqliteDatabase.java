@@ -49,7 +49,8 @@ final class SqliteDatabase implements Database {
 
     @Override
     public void insert(Sql sql, Table table, Rows rows) throws SQLException {
-        sql.updateForEach(table.insertion(), IntStream.range(0, rows.count()).mapToObj(rows::values));
+        sql.updateForEach(
+                table.insertion(table.label()), IntStream.range(0, rows.count()).mapToObj(rows::values));
     }
 
     /** A file is restored whole. */

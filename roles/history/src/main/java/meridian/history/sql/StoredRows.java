@@ -14,17 +14,20 @@ import meridian.history.rows.Table;
 
 /** One table's rows in the order of their records. No index has that order, so they are sorted once and then read on and on. */
 final class StoredRows implements AutoCloseable {
-    record Difference(Table table, List<List<Object>> missing, List<Object> surplusIds) {}
+    record Difference(Table table, List<List<Object>> missing, List<List<Object>> surplus) {}
 
     private final Table table;
     private final ResultSet row;
     private boolean hasRow;
 
-    StoredRows(Sql sql, Table table, String rowId, long after) throws SQLException {
+    StoredRows(Sql sql, Table table, long after) throws SQLException {
         this.table = table;
+        String source = table == Table.ORDER_EVENTS && PackedLayout.isOf(sql)
+                ? "keyed_order_events where pack_through > " + after + " and"
+                : table.label() + " where";
         row = sql.open(
-                "select %s, %s from %s where sequence > ? order by sequence"
-                        .formatted(String.join(", ", table.columns()), rowId, table.label()),
+                "select %s from %s sequence > ? order by sequence"
+                        .formatted(String.join(", ", table.columns()), source),
                 after);
         hasRow = row.next();
     }
@@ -36,15 +39,15 @@ final class StoredRows implements AutoCloseable {
         for (int index = 0; rows != null && index < rows.count() && rows.number(index, 0) <= through; index++) {
             unmatched.merge(Arrays.asList(rows.values(index)), 1, Integer::sum);
         }
-        List<Object> surplusIds = new ArrayList<>();
+        List<List<Object>> surplus = new ArrayList<>();
         for (; hasRow && row.getLong(1) <= through; hasRow = row.next()) {
             if (row.getLong(1) > right.after() && unmatched.merge(values(), -1, Integer::sum) < 0) {
-                surplusIds.add(row.getObject(table.columns().size() + 1));
+                surplus.add(values());
             }
         }
         List<List<Object>> missing = new ArrayList<>();
         unmatched.forEach((values, count) -> missing.addAll(Collections.nCopies(Math.max(0, count), values)));
-        return new Difference(table, missing, surplusIds);
+        return new Difference(table, missing, surplus);
     }
 
     private List<Object> values() throws SQLException {

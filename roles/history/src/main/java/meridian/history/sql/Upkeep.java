@@ -3,6 +3,7 @@ package meridian.history.sql;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 import meridian.history.HistoryException;
 import meridian.history.rows.Table;
 
@@ -21,6 +22,9 @@ public final class Upkeep {
         if (after < progress.openedAt()) {
             throw new HistoryException(
                     "even the database's opening balances are of abandoned records. Keep it, and give the role a new one");
+        }
+        if (PackedLayout.isOf(sql)) {
+            PackedLayout.prepareRewind(sql, after);
         }
         Map<String, Long> moved = new LinkedHashMap<>();
         for (Table table : Table.values()) {
@@ -43,21 +47,27 @@ public final class Upkeep {
         for (Table table : Table.values()) {
             newest = Math.max(
                     newest,
-                    sql.list("select max(time_nanos) from " + table.label(), row -> row.getLong(1))
+                    sql.list("select max(time_nanos) from " + PackedLayout.storing(sql, table), row -> row.getLong(1))
                             .get(0));
         }
-        return newest;
+        return !PackedLayout.isOf(sql)
+                ? newest
+                : Math.max(
+                        newest,
+                        sql.list("select max(last_nanos) from order_packs", row -> row.getLong(1))
+                                .get(0));
     }
 
-    static long setAside(Sql sql, Table table, long timelineId, String condition, Object value) throws SQLException {
+    static long setAside(Sql sql, Table table, long timelineId, String condition, Object... values)
+            throws SQLException {
+        String stored = PackedLayout.storing(sql, table);
         sql.update(
-                "create table if not exists abandoned_%1$s as select cast(0 as bigint) as abandoned_timeline_id, * from %1$s where false"
-                        .formatted(table.label()));
+                "create table if not exists abandoned_%s as select cast(0 as bigint) as abandoned_timeline_id, * from %s where false"
+                        .formatted(table.label(), stored));
         sql.update(
-                "insert into abandoned_%1$s select ?, * from %1$s where %2$s".formatted(table.label(), condition),
-                timelineId,
-                value);
-        return sql.update("delete from %s where %s".formatted(table.label(), condition), value);
+                "insert into abandoned_%s select ?, * from %s where %s".formatted(table.label(), stored, condition),
+                Stream.concat(Stream.of(timelineId), Stream.of(values)).toArray());
+        return sql.update("delete from %s where %s".formatted(stored, condition), values);
     }
 
     /**
@@ -67,6 +77,9 @@ public final class Upkeep {
      * @param through the last record that is known to be the venue's. A cancel that it has given up leaves its order open
      */
     public static long pruneOrders(Sql sql, long through, long beforeNanos) throws SQLException {
+        if (PackedLayout.isOf(sql)) {
+            return PackPruning.prune(sql, through, beforeNanos);
+        }
         long deleted = sql.update("""
                 delete from order_events where (account_id, session_id, order_ref) in (
                     select account_id, session_id, order_ref from order_events
