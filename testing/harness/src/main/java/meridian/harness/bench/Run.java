@@ -21,6 +21,7 @@ import meridian.harness.load.IndexFeed;
 import meridian.harness.load.LoadGenerator;
 import meridian.harness.load.Measurements;
 import meridian.harness.load.RunClock;
+import meridian.harness.load.SlowOutcomes;
 import meridian.harness.load.Step;
 import meridian.harness.protocols.AnswerCheck;
 import meridian.harness.protocols.Split;
@@ -108,6 +109,7 @@ final class Run {
             Summary.ofPhases(new Figures(timeline, seen.measurements()).phases())
                     .lines()
                     .forEach(phase -> progress.accept("not yet checked: " + phase));
+            SlowOutcomes.describe(seen.measurements(), timeline).forEach(line -> progress.accept("slow: " + line));
             workspace.stopProcesses();
             progress.accept(
                     String.format("checking %,d records", seen.evidence().drainedThrough()));

@@ -21,9 +21,11 @@ final class Stopwatch {
     private final long[] shed;
     private final WaitLog timedWaits = new WaitLog();
     private final WaitLog shedWaits = new WaitLog();
+    private final SlowOutcomes slow;
 
     Stopwatch(Timeline timeline) {
         this.timeline = timeline;
+        slow = new SlowOutcomes(timeline);
         latencies = oneForEachSecond();
         worstWaitsNanos =
                 new long[(int) ((timeline.endNanos() + DRAIN_ALLOWANCE_NANOS) / Measurements.WAIT_SLOT_NANOS)];
@@ -54,6 +56,7 @@ final class Stopwatch {
     void onSend(long dueNanos, long nowNanos) {
         int phase = timeline.phaseAt(dueNanos);
         due[phase]++;
+        slow.onSend(dueNanos, nowNanos);
         if (timeline.phase(phase).measured()) {
             Measurements.record(sendLateness, nowNanos - dueNanos);
         }
@@ -87,6 +90,10 @@ final class Stopwatch {
         }
     }
 
+    SlowOutcomes slowOutcomes() {
+        return slow;
+    }
+
     /** Under overload, the sessions that send least show whether the others are held back. */
     void onQuietSessionsOutcome(long dueNanos, long nowNanos) {
         Measurements.record(quietHalves[timeline.phaseAt(dueNanos)], nowNanos - dueNanos);
@@ -117,6 +124,7 @@ final class Stopwatch {
                 measurements.add(Measurements.latencyIn(phase, second), latencies[phase][second]);
             }
         }
+        slow.addTo(measurements);
         measurements.add(Measurements.SEND_LATENESS, sendLateness);
         Arrays.stream(worstWaitsNanos)
                 .forEach(nanos -> measurements.worstWaitsMicros().add(nanos / 1_000));

@@ -39,6 +39,7 @@ final class TraderSession implements SessionListener {
     private long nextResponse;
     private long receivedNanos;
     private long readingSinceNanos;
+    private long readySinceNanos;
 
     TraderSession(Floor floor, Network network, int seat, Trader trader, SessionConfig config) {
         this.seat = seat;
@@ -172,6 +173,7 @@ final class TraderSession implements SessionListener {
                     (oldestDueTime & 1) == 1,
                     receivedNanos,
                     readingSinceNanos,
+                    connected ? readySinceNanos : receivedNanos,
                     message,
                     offset);
             if (--unanswered > 0) {
@@ -193,6 +195,7 @@ final class TraderSession implements SessionListener {
     @Override
     public void onReady(InetSocketAddress gateway) {
         connected = true;
+        readySinceNanos = receivedNanos;
         askForTurn();
     }
 
