@@ -478,6 +478,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1282](1282-copying-a-snapshot-quietly.md) Copying a snapshot disturbs a witness less
 - [1320](1320-packing-the-history.md) Packing the history
 - [1321](1321-one-batch-on-several-connections.md) One batch on several connections
+- [1260](1260-where-late-requests-wait.md) Where late requests wait in a crash
+- [1261](1261-a-window-from-measured-queues.md) A window from measured queues
 
 ## Bugs
 

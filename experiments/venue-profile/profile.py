@@ -199,7 +199,7 @@ def by_kind(used: dict[Thread, list[float]]) -> list[str]:
 
 def by_second(samples: list[Sample]) -> list[str]:
     """What was executed in each second, what room the machine had, who was behind, and how full the heavy threads were."""
-    lines = ["k/s|idle,withheld,waiting,jit|k in flight,behind:witness,risk|% ran+waited:witness,risk,desk,load"]
+    lines = ["k/s|idle,withheld,waiting,jit|k in flight,behind:witness,risk,slower risk|% ran+waited:witness,risk,desk,load"]
     for before, after in itertools.pairwise(samples):
         span = after.at - before.at
         desks = [(before.statuses[name], now) for name, now in after.statuses.items() if kind(name) == "orders"]
@@ -216,7 +216,8 @@ def by_second(samples: list[Sample]) -> list[str]:
         heavy = [groups[name][0] for name in ("matching:core", "risk:core", "orders:orders", "load:load") if name in groups]
         lines.append(
             f"{done / span / 1e3:.0f}|{ticks[3] + ticks[4]:.0f},{ticks[7]:.0f},{waiting:.0f},"
-            f"{sum(shares[0] for shares in groups['jit']):.1f}|{flying / 1e3:.0f},{witness / 1e3:.0f},{risk / 1e3:.0f}|"
+            f"{sum(shares[0] for shares in groups['jit']):.1f}|{flying / 1e3:.0f},{witness / 1e3:.0f},{risk / 1e3:.0f},"
+            f"{(newest - min(places['risk'])) / 1e3:.0f}|"
             + ",".join(f"{100 * ran:.0f}+{100 * waited:.0f}" for ran, waited, *_ in heavy)
         )
     return lines

@@ -113,3 +113,7 @@ If it is not, admission could follow the slower risk replica. [A patch](../../ex
 It was not enough. Admission now waits for the slower replica too, unless that costs over a third of the pace ([481](../481-a-cheaper-risk-replica.md#waiting-for-the-slower-one)). `SlowRiskTest.soDoesTheSlower` passes, and `evenAtAQuarterOfTheSpeed` shows what is left.
 
 The role itself then became about half as dear and stopped making garbage ([511](../511-a-risk-role-without-garbage.md)), and `crash.toml` had a risk replica behind in [one run of three](../514-the-crash-on-one-machine.md), from which the host withheld 179 s. [513](../513-why-a-risk-replica-fell-behind.md) has the snapshots' part, and the present rule of admission.
+
+## In 0.6.0
+
+Only the fastest risk replica counts again, so a slow one sheds nothing while another keeps up ([1261](../1261-a-window-from-measured-queues.md#risk)). The price is that nothing bounds the slower one's lag, and the benchmark still fails a run in which any is 2 s behind.

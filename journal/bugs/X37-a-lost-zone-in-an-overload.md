@@ -26,4 +26,5 @@ A front end that pauses for over 700 ms now loses its clients in an overload, as
 
 ## Still open
 
-If the election takes 900 ms, and comes 1.5 s into a flood of twice capacity, a request waits 2.2 s. `LostZoneTest.evenIfTheElectionIsLong` is expected to fail. The run on many machines has not been repeated.
+With an election of 900 ms, 1.5 s into a flood of twice capacity, a request waited 2.2 s. Since [journal 1261](../1261-a-window-from-measured-queues.md), `LostZoneTest.evenIfTheElectionIsLong` passes, but with 1,987 ms, so a longer election is still late.
+The run on many machines has not been repeated.

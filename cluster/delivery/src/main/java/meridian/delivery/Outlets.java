@@ -43,6 +43,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     private final Int2ObjectHashMap<List<Outlet>> byAudience = new Int2ObjectHashMap<>();
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
     private final Network network;
+    private final Arrivals arrivals = new Arrivals();
     private final Frame received = new Frame();
     private final Broadcast broadcast = new Broadcast();
     private final AutoCloseable listener;
@@ -51,6 +52,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     private LongUnaryOperator chains = sequence -> NO_CHAIN;
     private Admission admission = (link, audience, startSecret) -> true;
     private LongConsumer firstInCycle = nowNanos -> {};
+    private LongSupplier head = () -> 0;
     private LongSupplier appliedByRisk = () -> 0;
     private BooleanSupplier disksAreFull = () -> false;
     private LongFunction<Timeline> timelines = sequence -> Timeline.NONE;
@@ -96,6 +98,11 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     /** For a role whose front ends admit orders. They are told in the answers to their pings. */
     public void tellWhatRiskHasApplied(LongSupplier sequence) {
         appliedByRisk = sequence;
+    }
+
+    /** Likewise. The queue is what has reached the replica, and is not yet both certified and given to the role. */
+    public void tellHowLongTheQueueIs(LongSupplier newestArrived) {
+        head = newestArrived;
     }
 
     /** Likewise. */
@@ -156,6 +163,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     /** For after each cycle's output: takes up questions, and makes one write to each front end. */
     public int poll(long nowNanos) {
         firstInCycle.accept(nowNanos);
+        arrivals.review(nowNanos, head.getAsLong(), Math.min(released(), certified()));
         int work = 0;
         for (Runnable task; (task = posted.poll()) != null; work++) {
             task.run();
@@ -258,6 +266,10 @@ public final class Outlets implements LinkHandler, AutoCloseable {
 
     long venueNanos() {
         return venueNanos.getAsLong();
+    }
+
+    long queuedNanos() {
+        return arrivals.waitedNanos();
     }
 
     long appliedByRisk() {

@@ -64,6 +64,11 @@ public interface ReplicaContext {
         return 0;
     }
 
+    /** The newest record that has reached this machine. */
+    default long head() {
+        return 0;
+    }
+
     /** The newest record that any risk replica has said that it has applied. */
     default long appliedByRisk() {
         return 0;

@@ -162,6 +162,7 @@ final class ResponseRouter implements Role {
                 followed = new FollowedAccounts(replica, frontEnds);
                 frontEnds.outlets().proveOutputBy(replica::certified, replica::chainAt);
                 frontEnds.outlets().admitOnly(new Greetings(replica.node()));
+                frontEnds.outlets().tellHowLongTheQueueIs(replica::head);
                 frontEnds.outlets().tellWhatRiskHasApplied(replica::appliedByRisk);
                 frontEnds.outlets().tellWhetherDisksAreFull(replica::disksAreFull);
                 frontEnds.keepReplaysTo(this::holds);

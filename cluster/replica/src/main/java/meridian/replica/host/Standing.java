@@ -24,6 +24,7 @@ public final class Standing {
     private volatile boolean current;
     private volatile boolean seesLate;
     private volatile Bearing bearing = Bearing.NONE;
+    private volatile long head;
     private volatile long appliedByRisk;
     private volatile List<Timeline> timelines = List.of();
     private volatile boolean disksFull;
@@ -59,6 +60,15 @@ public final class Standing {
     public void onEcho(boolean isLate, Bearing newest) {
         seesLate = isLate;
         bearing = newest;
+    }
+
+    /** For the replica's thread. */
+    public void onHead(long sequence) {
+        head = sequence;
+    }
+
+    long head() {
+        return head;
     }
 
     /** For the replica's thread. */

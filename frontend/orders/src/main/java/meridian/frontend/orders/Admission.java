@@ -14,7 +14,10 @@ import java.util.Queue;
 final class Admission {
     static final long OVERDUE_NANOS = MILLISECONDS.toNanos(500);
 
-    /** From this age on, overdue requests have three quarters of the window instead of one. */
+    /** From this age on, overdue requests have three quarters of the window instead of one. That leaves time for a move and an election. */
+    private static final long PRESSING_NANOS = MILLISECONDS.toNanos(600);
+
+    /** A flood of so much work is no burst, and a request of this age may make the venue's queue longer. */
     private static final long URGENT_NANOS = MILLISECONDS.toNanos(800);
 
     private static final double LARGER_PART = 0.75;
@@ -44,18 +47,21 @@ final class Admission {
     /** For so long after an overload, clients may still be refusing orders. */
     private static final long HOLDING_BACK_NANOS = MILLISECONDS.toNanos(3_000);
 
+    /** About what a session resends. */
+    private static final int ROOM_FOR_A_MOVE = 8;
+
     private static final long RISK_ALLOWANCE_NANOS = MILLISECONDS.toNanos(300);
 
     /** For risk replicas that lose no more ground. From a second on, the core would look for distress itself. */
     private static final long STEADY_RISK_ALLOWANCE_NANOS = MILLISECONDS.toNanos(700);
 
     private final Window window;
-    private final Pace pace;
     private final RiskProgress risk;
     private final Queue<Place> byShare = new PriorityQueue<>(Comparator.comparingDouble(Place::shareOnJoining));
     private final Queue<Place> byAge =
             new PriorityQueue<>((one, other) -> Long.signum(one.owedSinceNanos() - other.owedSinceNanos()));
 
+    private int logins;
     private int size;
     private int sizeWithRisk;
     private int unanswered;
@@ -72,7 +78,6 @@ final class Admission {
 
     Admission(long nowNanos) {
         window = new Window(nowNanos);
-        pace = new Pace(nowNanos);
         risk = new RiskProgress(nowNanos);
         emptyNanos = stalledNanos = nowNanos;
         overloadedNanos = nowNanos - HOLDING_BACK_NANOS;
@@ -85,6 +90,11 @@ final class Admission {
     void onStall(long nowNanos) {
         stalledNanos = nowNanos;
         window.onStall();
+    }
+
+    /** @param sessions those whose logins are on their way through the sequence */
+    void onLogins(int sessions) {
+        logins = sessions;
     }
 
     void onRiskProgress(long nowNanos, long appliedByRisk, long sequence) {
@@ -123,17 +133,22 @@ final class Admission {
 
     void poll(long nowNanos, int requestsInBacklogs) {
         unanswered = requestsInBacklogs + window.inFlight();
-        window.poll(nowNanos);
-        pace.poll(nowNanos, window, unanswered, overloaded);
+        window.poll(nowNanos, requestsInBacklogs, clientsHoldBack(nowNanos));
         long oldestNanos = oldestNanos(nowNanos);
         // A desk whose requests are older puts up with a longer queue, to which the other desks then yield.
         double haste = window.isStalled()
                 ? 0
                 : Math.max(0, Math.min(MOST_HASTE, (double) (oldestNanos - URGENT_NANOS) / HASTE_NANOS));
-        size = window.size((long) (Window.QUEUE_NANOS * (1 + haste)));
+        size = haste > 0 ? window.size((long) (Window.QUEUE_NANOS * (1 + haste))) : unhurriedSize();
         sizeWithRisk = size + window.answersIn(RISK_ALLOWANCE_NANOS);
-        giveTurns(oldestNanos > URGENT_NANOS ? LARGER_PART : 1 - LARGER_PART, nowNanos);
+        giveTurns(oldestNanos > PRESSING_NANOS ? LARGER_PART : 1 - LARGER_PART, nowNanos);
         reviewBacklog(nowNanos);
+    }
+
+    /** A session that moves waits in the venue's queue twice, with its login and with what it resends. So room is kept for it. */
+    private int unhurriedSize() {
+        return Math.max(
+                window.size(Window.QUEUE_NANOS / 4), window.size(Window.QUEUE_NANOS) - ROOM_FOR_A_MOVE * logins);
     }
 
     private long oldestNanos(long nowNanos) {
@@ -143,7 +158,7 @@ final class Admission {
     /** Overdue requests do not wait for the risk replicas, which therefore cannot stop trading however slow they are. */
     private void giveTurns(double partByAge, long nowNanos) {
         // Haste ends with the last urgent request, since a session that moves waits in the longer queue twice.
-        int unhurriedSize = window.size(Window.QUEUE_NANOS);
+        int unhurriedSize = unhurriedSize();
         while (window.inFlight() < (oldestNanos(nowNanos) > URGENT_NANOS ? size : unhurriedSize)) {
             boolean fairTurnIsOpen = !byShare.isEmpty() && !waitsForRisk();
             if (fairTurnIsOpen && (owedToFairTurns > 0 || byAge.isEmpty())) {
@@ -197,7 +212,7 @@ final class Admission {
 
     /** The usual window of an overload admits more the larger a flood is. In this one it admits too much. */
     boolean isSwamped() {
-        return pace.nanosFor(unanswered) > URGENT_NANOS;
+        return window.nanosFor(unanswered) > URGENT_NANOS;
     }
 
     long swampedWindowNanos() {
@@ -209,8 +224,9 @@ final class Admission {
         return nowNanos - overloadedNanos < HOLDING_BACK_NANOS;
     }
 
+    /** A flood fills the replicas' queue before anybody waits here, and must not pass for what its sessions usually send. */
     boolean isCalm(long nowNanos) {
-        return waitingSessions() == 0 && !clientsHoldBack(nowNanos);
+        return waitingSessions() == 0 && !clientsHoldBack(nowNanos) && window.queuedNanos() < Window.QUEUE_NANOS / 2;
     }
 
     /** How many orders a session with no past would have had by now, if it had always been waiting. */

@@ -1,5 +1,7 @@
 package meridian.frontend.orders;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -18,6 +20,8 @@ final class DeskStatus {
     private volatile int inFlight;
     private volatile int held;
     private volatile int credits;
+    private volatile long queuedMillis;
+    private volatile long distanceMillis;
     private volatile boolean riskIsBehind;
     private volatile long freePlaces;
     private volatile long shed;
@@ -33,6 +37,14 @@ final class DeskStatus {
         admin.gauge("requests_in_flight", "Requests taken that have no outcome yet", sum(desks, desk -> desk.inFlight));
         admin.gauge("sessions_held", "Sessions whose requests wait for a turn", sum(desks, desk -> desk.held));
         admin.gauge("credits", "How many requests may be in flight", sum(desks, desk -> desk.credits));
+        admin.gauge(
+                "replicas_queue_ms",
+                "How long records wait at the replicas, by their own word",
+                worst(desks, desk -> desk.queuedMillis));
+        admin.gauge(
+                "distance_ms",
+                "The part of a round trip that is no queue, such as slow disks and long links",
+                worst(desks, desk -> desk.distanceMillis));
         admin.gauge(
                 "risk_behind",
                 "1 while the risk replicas are so far behind that they limit how many orders are admitted",
@@ -69,6 +81,10 @@ final class DeskStatus {
         return () -> desks.stream().mapToLong(figure).sum();
     }
 
+    static <T> LongSupplier worst(List<T> desks, ToLongFunction<T> figure) {
+        return () -> desks.stream().mapToLong(figure).max().orElseThrow();
+    }
+
     boolean hasFreePlaces() {
         return freePlaces > 0;
     }
@@ -84,6 +100,8 @@ final class DeskStatus {
     /** @param whyNotReady null if it is */
     void publish(int sessionCount, int connectionCount, Intake intake, String whyNotReady) {
         credits = intake.admission().size();
+        queuedMillis = NANOSECONDS.toMillis(intake.admission().window().queuedNanos());
+        distanceMillis = NANOSECONDS.toMillis(intake.admission().window().distanceNanos());
         riskIsBehind = intake.admission().riskIsBehind();
         shed = intake.shedOrders();
         warnings = intake.warnings();

@@ -34,7 +34,9 @@ final class EarlyReplay implements Replay.Reader {
         long missed = lastResponse + 1 - attempt.firstResponse();
         if (pingNanos > LONG_LINK_NANOS && attempt.firstResponse() != 0 && missed >= 0 && missed <= Replays.LONG) {
             Replay wanted = new Replay(attempt.sessionId(), attempt.firstResponse(), Replays.LONG);
-            replicas.replay(ReplayAfterLogin.TOPIC, wanted, this);
+            // Only the replica that checked the password will answer, and trying the other first would cost the time
+            // saved.
+            replicas.replayFromEach(ReplayAfterLogin.TOPIC, wanted, this);
         }
     }
 

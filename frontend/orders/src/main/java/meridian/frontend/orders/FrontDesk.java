@@ -176,7 +176,11 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         intake.setVenueNanos(replicas.venueNanos(), replicas.stalledNanos(nowNanos));
         intake.setDisksFull(replicas.disksAreFull());
         intake.admission().onRiskProgress(nowNanos, replicas.appliedByRisk(), replicas.position());
-        intake.admission().window().onReplicas(replicas.position(), replicas.roundTripNanos(nowNanos));
+        intake.admission()
+                .window()
+                .onReplicas(replicas.position(), replicas.queuedNanos(), replicas.roundTripNanos(nowNanos));
+        intake.admission().window().setHasLeader(intake.hearsLeader());
+        intake.admission().onLogins(sessions.logins().sequenced().sessions());
         health.review(nowNanos);
         if (!health.works()) {
             intake.admission().onStall(nowNanos);

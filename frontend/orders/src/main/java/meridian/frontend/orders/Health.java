@@ -126,7 +126,8 @@ final class Health {
         usualPingNanos = Math.max(
                 usualPingNanos - stepNanos,
                 Math.min(usualPingNanos + (works && crowdedNanos == 0 ? stepNanos : 0), pingNanos));
-        if (!works || crowdedNanos < STALLED_NANOS || pingNanos - usualPingNanos < NARROW_LINK_NANOS + ownWorkNanos()) {
+        long lengthNanos = Math.max(usualPingNanos, intake.admission().window().distanceNanos());
+        if (!works || crowdedNanos < STALLED_NANOS || pingNanos - lengthNanos < NARROW_LINK_NANOS + ownWorkNanos()) {
             linkSufficedNanos = nowNanos;
         }
     }

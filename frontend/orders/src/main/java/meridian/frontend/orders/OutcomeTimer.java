@@ -4,10 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static meridian.frontend.orders.DeskStatus.sum;
+import static meridian.frontend.orders.DeskStatus.worst;
 
 import java.util.List;
-import java.util.function.LongSupplier;
-import java.util.function.ToLongFunction;
 import meridian.platform.Admin;
 import meridian.platform.Clock;
 import org.HdrHistogram.Histogram;
@@ -66,10 +65,6 @@ final class OutcomeTimer {
                 "Timed outcomes that took over 750 ms, which makes clients refuse orders",
                 sum(desks, desk -> desk.stalled));
         admin.counter("outcomes_late", "Timed outcomes that took over 2 s", sum(desks, desk -> desk.late));
-    }
-
-    private static LongSupplier worst(List<OutcomeTimer> desks, ToLongFunction<OutcomeTimer> figure) {
-        return () -> desks.stream().mapToLong(figure).max().orElseThrow();
     }
 
     long start() {

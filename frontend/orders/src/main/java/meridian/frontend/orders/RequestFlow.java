@@ -62,6 +62,7 @@ final class RequestFlow {
     private long probationEndNanos;
     private boolean leaving;
     private long warnedNanos;
+    private boolean hasHadToWait;
 
     RequestFlow(Intake intake, Client connection, int sessionId, int epoch) {
         this.intake = intake;
@@ -169,15 +170,13 @@ final class RequestFlow {
         boolean isOrder = Envelope.isSheddable(request, offset, length);
         boolean expired = isOrder && Envelope.deadline(request, offset, length) < intake.venueNanos();
         boolean late = intake.admission().sheds(waitingSinceNanos(), lastOrderNanos, intake.nowNanos());
-        if (late) {
-            intake.admission().window().onShed();
-        }
         if (late && isOrder && !expired && !Envelope.isClose(request, offset, length)) {
             intake.shed(sessionId, epoch, request, offset, length);
         } else {
             intake.request(sessionId, epoch, request, offset, length);
         }
         onSent(Envelope.requestId(request, offset));
+        hasHadToWait = intake.nowNanos() - waitingSinceNanos() >= WARNED_AFTER_NANOS;
         waitingCloses.remove(request, offset, length);
         backlog.removeOldest();
         waiting--;
@@ -213,6 +212,10 @@ final class RequestFlow {
     void onOutcome() {
         release(1);
         intake.onOutcome();
+        if (hasHadToWait) {
+            hasHadToWait = false;
+            renewWarning();
+        }
         if (waiting > 0 || connection.paused()) {
             review();
         }
@@ -271,15 +274,29 @@ final class RequestFlow {
         if (waiting == 0 || !admission.isOverloaded()) {
             return;
         }
-        boolean swamped = admission.isSwamped();
-        boolean addsToIt =
-                nowNanos - waitingSinceNanos() >= WARNED_AFTER_NANOS || (swamped && waiting > 1 + 2 * usualPerVisit);
-        if (addsToIt && nowNanos - warnedNanos >= (swamped ? SWAMPED_INTERVAL_NANOS : WARNING_INTERVAL_NANOS)) {
-            warnedNanos = nowNanos;
-            intake.onWarning();
-            long windowMillis = swamped ? NANOSECONDS.toMillis(admission.swampedWindowNanos()) : 0;
-            connection.tell(Code.OVERLOADED, windowMillis, "more requests are waiting than can be answered in time");
+        boolean addsToIt = nowNanos - waitingSinceNanos() >= WARNED_AFTER_NANOS
+                || (admission.isSwamped() && waiting > 1 + 2 * usualPerVisit);
+        if (addsToIt && nowNanos - warnedNanos >= WARNING_INTERVAL_NANOS) {
+            warn();
         }
+    }
+
+    /** A short window must be renewed often. With an outcome that costs no packet, and packets may be what the desk is short of. */
+    private void renewWarning() {
+        Admission admission = intake.admission();
+        if (admission.isOverloaded()
+                && admission.isSwamped()
+                && intake.nowNanos() - warnedNanos >= SWAMPED_INTERVAL_NANOS) {
+            warn();
+        }
+    }
+
+    private void warn() {
+        Admission admission = intake.admission();
+        warnedNanos = intake.nowNanos();
+        intake.onWarning();
+        long windowMillis = admission.isSwamped() ? NANOSECONDS.toMillis(admission.swampedWindowNanos()) : 0;
+        connection.tell(Code.OVERLOADED, windowMillis, "more requests are waiting than can be answered in time");
     }
 
     /** Takes no more requests, so that it will settle. It must be asked at each visit, since a drain can be called off. */

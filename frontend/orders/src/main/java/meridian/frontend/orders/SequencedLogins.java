@@ -60,6 +60,10 @@ final class SequencedLogins {
         return true;
     }
 
+    int sessions() {
+        return offered.size();
+    }
+
     void forEach(Consumer<LoginAttempt> action) {
         offered.values().forEach(racing -> racing.forEach(login -> action.accept(login.attempt())));
     }

@@ -6,8 +6,8 @@ import meridian.platform.Miniature;
 
 /**
  * How many requests a desk may have in flight, which is from when they go to the sequence until their outcomes are back. It is what the
- * venue is measured to answer for this desk in an idle round trip and a short queue. So whatever is slowest, be it a core, the sequencers or
- * a link, always has work, and never a long queue, in which nobody would have priority. See {@code journal/290}.
+ * venue answers for this desk in the {@link Distance} and a short queue. So it shrinks while the queue is longer, and otherwise grows.
+ * Whatever is slowest always has work, and never a long queue, in which nobody would have priority. See {@code journal/1261}.
  */
 final class Window {
     /** It also rides out a slow fsync or a collection. */
@@ -22,58 +22,67 @@ final class Window {
     private static final int INCREMENT = Miniature.size(64, 8);
 
     /** A venue that kept nobody waiting could have done more. */
-    static final double HEADROOM = 1.25;
+    private static final double HEADROOM = 1.25;
 
     private static final long MEMORY_NANOS = MILLISECONDS.toNanos(200);
     private static final long IDLE_MEMORY_NANOS = MILLISECONDS.toNanos(2_000);
     private static final long SHORTEST_SAMPLE_NANOS = MILLISECONDS.toNanos(10);
+    private static final long LONGEST_CYCLE_NANOS = MILLISECONDS.toNanos(250);
     private static final long LONGEST_PING_NANOS = MILLISECONDS.toNanos(1_000);
     private static final double SECOND_NANOS = 1e9;
 
-    private final Latency latency = new Latency();
-    private final LinkLength link = new LinkLength();
-    private final Silence silence;
+    private final Distance distance = new Distance();
+    private final Trip trip = new Trip();
 
+    /** What the venue could answer. A desk that is not busy gives it the benefit of the doubt. */
     private double perSecond = LEAST_IDLE_PER_SECOND;
-    /** When round trips were last as short as they should be. */
-    private double promptPerSecond = perSecond;
+
+    /** What it does answer. Only this fills the distance, or a long one would let a long queue form. */
+    private double latelyPerSecond;
+
+    /** In the newest trip, if that was part of a flood. Otherwise 0. */
+    private double nanosPerAnswer;
 
     private long sent;
+    private long sentNanos;
     private long answered;
-    private long answeredAtPoll;
-
-    /** A round trip is over when all that had been sent at its start has been answered. */
-    private long sentBeforeTrip;
-
-    private long tripStartNanos;
-    private long roundTripNanos;
-    private boolean tripHasRequests;
-
+    private long lastTripNanos;
     private long sampleStartNanos;
     private long answeredBeforeSample;
-    private long sequence;
-    private long sequenceAtPoll;
-    private long sequenceBeforeSample;
     private boolean wasFull;
     private boolean stalled;
-    private boolean shed;
+
+    private long sequence;
+    private long sequenceAtPoll;
+    private long advancedNanos;
+    private long queuedNanos;
+    private long pingNanos;
+    private boolean hasLeader;
+
     private long polledNanos;
     private long longCycleNanos;
-    private long longPingNanos;
-    private long lastPingNanos;
 
     Window(long nowNanos) {
-        tripStartNanos = sampleStartNanos = polledNanos = nowNanos;
-        silence = new Silence(nowNanos);
+        sampleStartNanos = polledNanos = advancedNanos = nowNanos;
+        trip.begin(nowNanos, nowNanos, 0, 0, 0);
     }
 
     int size(long queueNanos) {
-        return Math.max(SMALLEST, INCREMENT + answersIn(unqueuedTripNanos() + queueNanos));
+        int onTheWay = (int) (latelyPerSecond * unqueuedTripNanos() / SECOND_NANOS);
+        return Math.max(SMALLEST, INCREMENT + onTheWay + answersIn(queueNanos));
     }
 
     /** The desk's own cycle is no queue that a smaller window could shorten. */
     long unqueuedTripNanos() {
-        return Math.max(idleTripNanos(), longCycleNanos);
+        return Math.max(distance.nanos(), longCycleNanos);
+    }
+
+    long distanceNanos() {
+        return distance.nanos();
+    }
+
+    long queuedNanos() {
+        return queuedNanos;
     }
 
     long longCycleNanos() {
@@ -83,20 +92,21 @@ final class Window {
     /** What the desk's own cycles do not explain of the last ping. It is 0 if the link seems dead. */
     long pingOnLinkNanos() {
         long ownNanos = Health.CYCLES_PER_PING * longCycleNanos;
-        return lastPingNanos < LONGEST_PING_NANOS ? Math.max(0, lastPingNanos - ownNanos) : 0;
-    }
-
-    private long idleTripNanos() {
-        return Math.max(link.nanos(), Math.max(latency.nanos(), silence.nanos()));
+        return pingNanos < LONGEST_PING_NANOS ? Math.max(0, pingNanos - ownNanos) : 0;
     }
 
     int answersIn(long nanos) {
         return (int) (perSecond * nanos / SECOND_NANOS);
     }
 
-    /** Whether so many requests in that time are more than the venue answers, and clearly more than came in the calm. */
-    boolean isFlood(long requests, long nanos) {
-        return requests > answersIn(nanos) && requests > HEADROOM * silence.calmPerNano() * nanos;
+    /** How long so many requests would take, or 0 if there is no flood. A flood can make the venue slower, and this shows that at once. */
+    long nanosFor(int requests) {
+        return (long) (requests * nanosPerAnswer);
+    }
+
+    /** The last one, or the present one so far if that is longer. */
+    long roundTripNanos(long nowNanos) {
+        return Math.max(lastTripNanos, trip.nanos(nowNanos));
     }
 
     int inFlight() {
@@ -109,6 +119,7 @@ final class Window {
 
     void onSent() {
         sent++;
+        sentNanos = polledNanos;
     }
 
     void onAnswered(int requests) {
@@ -116,14 +127,18 @@ final class Window {
     }
 
     /** @param newest the venue's newest record whose output has come */
-    void onReplicas(long newest, long pingNanos) {
+    void onReplicas(long newest, long replicasQueuedNanos, long lastPingNanos) {
         sequence = newest;
-        lastPingNanos = Math.min(pingNanos, LONGEST_PING_NANOS);
-        longPingNanos = Math.max(longPingNanos, lastPingNanos);
+        queuedNanos = replicasQueuedNanos;
+        pingNanos = lastPingNanos;
+    }
+
+    void setHasLeader(boolean has) {
+        hasLeader = has;
     }
 
     void setSpansSites(boolean spans) {
-        latency.setSpansSites(spans);
+        distance.setSpansSites(spans);
     }
 
     void onFull() {
@@ -135,77 +150,70 @@ final class Window {
         stalled = true;
     }
 
-    void onShed() {
-        shed = true;
-    }
-
     boolean isStalled() {
         return stalled;
     }
 
-    void poll(long nowNanos) {
-        long cycleNanos = Math.min(nowNanos - polledNanos, Latency.LONGEST_DRIFT_NANOS);
+    /** @param clientsHoldBack that hides a flood, and is no sign of room */
+    void poll(long nowNanos, int waiting, boolean clientsHoldBack) {
+        long breakNanos = polledNanos - advancedNanos; // Without this thread's own cycle.
+        noteCycle(nowNanos);
+        trip.observe(breakNanos, queuedNanos, hasLeader);
+        distance.duringTrip(trip, wasFull);
+        stalled |= breakNanos > QUEUE_NANOS && !wasFull;
+
+        // Desks' answers come in clumps, so a part of a trip shows the pace only once the trip is overdue.
+        long busyNanos = trip.busyNanos(nowNanos);
+        if (trip.isOver(answered) || busyNanos > unqueuedTripNanos() + QUEUE_NANOS) {
+            boolean floods = clientsHoldBack || trip.receivedSince(sent + waiting) > answersIn(trip.nanos(nowNanos));
+            nanosPerAnswer = floods && busyNanos > QUEUE_NANOS / 2
+                    ? (double) busyNanos / Math.max(1, trip.answeredSince(answered))
+                    : 0;
+        }
+        if (trip.isOver(answered)) {
+            endTrip(nowNanos, clientsHoldBack);
+            trip.begin(nowNanos, sentNanos, sent + waiting, sent, answered);
+            advancedNanos = nowNanos;
+        }
+    }
+
+    private void noteCycle(long nowNanos) {
+        long cycleNanos = Math.min(nowNanos - polledNanos, LONGEST_CYCLE_NANOS);
         longCycleNanos = Math.max(cycleNanos, longCycleNanos - cycleNanos / 2);
         polledNanos = nowNanos;
-        if (sequence > sequenceAtPoll) {
-            silence.onSequenceAdvanced(nowNanos);
+        if (sequence > sequenceAtPoll || !trip.hasRequests()) {
+            advancedNanos = nowNanos;
         }
         sequenceAtPoll = sequence;
-        silence.poll(nowNanos, answered != answeredAtPoll || !tripHasRequests, sent, wasFull);
-        answeredAtPoll = answered;
-        stalled |= silence.isLong();
-        if (answered < sentBeforeTrip) {
+    }
+
+    private void endTrip(long nowNanos, boolean clientsHoldBack) {
+        lastTripNanos = trip.nanos(nowNanos);
+        if (trip.hasRequests() || inFlight() == 0) {
+            distance.afterTrip(trip, nowNanos, pingNanos, wasFull, !wasFull || size(QUEUE_NANOS) == SMALLEST);
+        }
+        long sampleNanos = nowNanos - sampleStartNanos;
+        if (sampleNanos < SHORTEST_SAMPLE_NANOS) {
             return;
         }
-        roundTripNanos = nowNanos - tripStartNanos;
-        if (tripHasRequests) {
-            latency.onTrip(roundTripNanos, !wasFull && !stalled);
-            silence.onTrip(roundTripNanos, wasFull);
-        } else if (inFlight() == 0) {
-            silence.onIdle();
-        }
-        tripHasRequests = sent > answered;
-        tripStartNanos = nowNanos;
-        sentBeforeTrip = sent;
-        if (nowNanos - sampleStartNanos >= SHORTEST_SAMPLE_NANOS) {
-            measure(nowNanos - sampleStartNanos);
-            sampleStartNanos = nowNanos;
-        }
-    }
-
-    private void measure(long sampleNanos) {
-        double shown = (answered - answeredBeforeSample) * SECOND_NANOS / sampleNanos;
-        boolean tooLong = roundTripNanos > idleTripNanos() + QUEUE_NANOS;
-        boolean atCapacity = wasFull || tooLong;
-        double estimate = atCapacity ? shown : Math.max(LEAST_IDLE_PER_SECOND, HEADROOM * shown);
-        long memoryNanos = atCapacity || estimate > perSecond ? MEMORY_NANOS : IDLE_MEMORY_NANOS;
         if (!stalled) {
-            // A pause is one round trip, so it can do no more than halve the figure.
-            perSecond += (estimate - perSecond)
-                    * Math.min(estimate > perSecond ? 1 : 0.5, (double) sampleNanos / memoryNanos);
+            measure(sampleNanos, clientsHoldBack || wasFull || lastTripNanos > distance.nanos() + QUEUE_NANOS);
         }
-        double recordsPerSecond = (sequence - sequenceBeforeSample) * SECOND_NANOS / sampleNanos;
-        // A trip begins and ends in one of the desk's own cycles. A queue on its link delays pings too, and hides what
-        // the venue does.
-        boolean unexplained = roundTripNanos > idleTripNanos() + QUEUE_NANOS + 2 * longCycleNanos + longPingNanos;
-        longPingNanos /= 2;
-        link.onTrip(pingOnLinkNanos());
-        double weight = Math.min(1, (double) sampleNanos / MEMORY_NANOS);
-        if (!atCapacity && !stalled) {
-            latency.onCalm(recordsPerSecond, weight);
-        }
-        silence.onSample(!atCapacity && !stalled, shown / SECOND_NANOS, weight);
-        if (latency.provesStubborn(roundTripNanos, unexplained && wasFull && !stalled, shed, recordsPerSecond)) {
-            perSecond = Math.max(perSecond, promptPerSecond);
-        }
-        promptPerSecond = tooLong ? promptPerSecond : perSecond;
-        sequenceBeforeSample = sequence;
+        sampleStartNanos = nowNanos;
         answeredBeforeSample = answered;
-        wasFull = stalled = shed = false;
+        wasFull = stalled = false;
     }
 
-    /** The last one, or the present one so far if that is longer. */
-    long roundTripNanos(long nowNanos) {
-        return Math.max(roundTripNanos, nowNanos - tripStartNanos);
+    private void measure(long sampleNanos, boolean atCapacity) {
+        double shown = (answered - answeredBeforeSample) * SECOND_NANOS / sampleNanos * (atCapacity ? 1 : HEADROOM);
+        latelyPerSecond = moved(latelyPerSecond, shown, (double) sampleNanos / MEMORY_NANOS);
+        double estimate = atCapacity ? shown : Math.max(LEAST_IDLE_PER_SECOND, shown);
+        long memoryNanos = atCapacity || estimate > perSecond ? MEMORY_NANOS : IDLE_MEMORY_NANOS;
+        perSecond = moved(perSecond, estimate, (double) sampleNanos / memoryNanos);
+    }
+
+    /** A pause is one round trip, so it can do no more than halve a figure. */
+    private static double moved(double from, double towards, double weight) {
+        return from + (towards - from) * Math.min(towards > from ? 1 : 0.5, weight);
     }
 }

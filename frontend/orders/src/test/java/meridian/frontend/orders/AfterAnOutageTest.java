@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A window that a {@link Silence} has widened lets a longer queue form, in which nobody has priority. */
+/** A window that a break in the output has widened lets a longer queue form, in which nobody has priority. */
 class AfterAnOutageTest {
     private final SteppedVenue venue = new SteppedVenue();
 

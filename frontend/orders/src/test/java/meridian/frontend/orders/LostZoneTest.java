@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A third of the front ends are lost at once. */
 class LostZoneTest {
@@ -75,7 +74,6 @@ class LostZoneTest {
     }
 
     @Test
-    @ExpectedToFail(value = "X37: the move begins with 1.7 s already spent", withExceptions = AssertionError.class)
     void evenIfTheElectionIsLong() {
         SteppedVenue venue = SteppedVenue.inZones("a", "a", "b", "b", "c", "c");
 

@@ -9,12 +9,10 @@ import java.util.List;
 import java.util.Set;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
-import meridian.replica.RiskPace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No outcome waits for a risk replica, and yet the desks admit no more than one can follow. The other replicas carry 20 orders a millisecond. */
 class SlowRiskTest {
@@ -23,7 +21,6 @@ class SlowRiskTest {
     private final SteppedVenue venue = new SteppedVenue();
     private final Crowd crowd = new Crowd(venue, 600);
     private final List<RiskReplica> risk = new ArrayList<>();
-    private final RiskPace pace = new RiskPace(venue.nanoTime());
 
     SlowRiskTest() {
         venue.replicas().forEach(replica -> replica.recordsPerCycle = 20);
@@ -40,36 +37,30 @@ class SlowRiskTest {
         assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
     }
 
-    @Test
-    void soDoesTheSlower() {
-        startRisk(20);
-        RiskReplica slower = startRisk(10);
-        crowd.trade(25, 5_000);
+    /** The witnesses have room for all of this. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 10, 15, 17})
+    void aSlowerOneCostsNoOrderAndNoWaitWhileAnotherKeepsUp(int ordersPerMilli) {
+        RiskReplica faster = startRisk(20);
+        startRisk(ordersPerMilli);
+        crowd.trade(20, 8_000);
 
-        assertThat(slower.worstLagMillis).isLessThan(2_000);
-    }
-
-    @Test
-    @ExpectedToFail(value = "C2: a much slower risk replica is not waited for", withExceptions = AssertionError.class)
-    void evenAtAQuarterOfTheSpeed() {
-        startRisk(20);
-        RiskReplica slower = startRisk(5);
-        crowd.trade(25, 5_000);
-
-        assertThat(slower.worstLagMillis).isLessThan(2_000);
+        assertThat(crowd.refusals()).isZero();
+        assertThat(crowd.worstWaitMillis()).isLessThan(50);
+        assertThat(faster.worstLagMillis).isLessThan(50);
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {15, 17})
-    void oneThatIsALittleSlowerKeepsUpForAsLongAsItLasts(int ordersPerMilli) {
-        startRisk(20);
-        RiskReplica slower = startRisk(ordersPerMilli);
-        crowd.trade(25, 16_000);
+    @ValueSource(ints = {10, 15, 17})
+    void norDoesItSlowAnOverloadedVenue(int ordersPerMilli) {
+        RiskReplica faster = startRisk(20);
+        startRisk(ordersPerMilli);
+        crowd.trade(25, 8_000);
 
-        assertThat(slower.worstLagMillis).isLessThan(2_000);
-        assertThat(slower.replica.busyCycles)
-                .as("no more is shed than it needs")
-                .isGreaterThan(15_000);
+        assertThat(faster.worstLagMillis).isLessThan(2_000);
+        assertThat(faster.replica.busyCycles)
+                .as("no more is shed than the venue needs")
+                .isGreaterThan(7_800);
         assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
     }
 
@@ -151,12 +142,9 @@ class SlowRiskTest {
 
     private final class RiskReplica {
         private final SteppedReplica replica;
-        private final int id;
         private long worstLagMillis;
 
         RiskReplica(int id, int ordersPerMilli) {
-            this.id = id;
-            pace.add(id);
             NodeConfig config = new NodeConfig(
                     id, "risk-" + id, Set.of(NodeRole.GATEWAY), "10.0.3." + id, 100 * id, Path.of("unused"));
             replica = new SteppedReplica(venue, config, id);
@@ -173,10 +161,8 @@ class SlowRiskTest {
                 worstLagMillis = Math.max(worstLagMillis, NANOSECONDS.toMillis(venue.epochNanos() - sequencedNanos));
             }
             if (!replica.frozen && NANOSECONDS.toMillis(nowNanos) % REPORT_MILLIS == 0) {
-                pace.onAttestation(id, applied);
+                venue.replicas().forEach(gateway -> gateway.appliedByRisk = Math.max(gateway.appliedByRisk, applied));
             }
-            long goneBy = pace.poll(nowNanos, Long.MAX_VALUE);
-            venue.replicas().forEach(gateway -> gateway.appliedByRisk = Math.max(gateway.appliedByRisk, goneBy));
         }
     }
 }

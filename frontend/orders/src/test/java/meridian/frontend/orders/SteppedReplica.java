@@ -70,6 +70,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     private final List<Runnable> questions = new ArrayList<>();
     private Role role;
     private long budget;
+    private int head;
 
     SteppedReplica(SteppedVenue venue, NodeConfig config, int incarnation) {
         super(venue, config, incarnation);
@@ -251,6 +252,17 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     @Override
     public long lagNanos() {
         return lagNanos;
+    }
+
+    @Override
+    public long head() {
+        List<PlainSequence.Entry> entries = venue.sequence.entries;
+        while (!cutFromStream
+                && head < entries.size()
+                && venue.epochNanos() - entries.get(head).timeNanos() >= lagNanos) {
+            head++;
+        }
+        return head;
     }
 
     @Override

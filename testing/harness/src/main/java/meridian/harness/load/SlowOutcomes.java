@@ -8,7 +8,7 @@ import meridian.reference.check.TwoSeconds;
 
 /** Says where the slowest requests spent their time, for each second in which they were due. Times are on the {@link Timeline}. */
 public final class SlowOutcomes {
-    static final long SLOW_NANOS = 1_500_000_000;
+    private static final long SLOW_NANOS = 1_500_000_000;
 
     private static final long SECOND_NANOS = 1_000_000_000;
     private static final long SLOT_NANOS = 1_000_000;

@@ -18,6 +18,19 @@ class StopwatchTest {
     private final Stopwatch stopwatch = new Stopwatch(timeline);
 
     @Test
+    void aSlowRequestsWaitIsSplitWhereItWasSentAndSequenced() {
+        stopwatch.onSend(1_100 * MILLI, 1_300 * MILLI);
+        stopwatch.slowOutcomes().onOutcome(1_100 * MILLI, 2_400 * MILLI, 2_500 * MILLI, false);
+        stopwatch.slowOutcomes().onOutcome(1_100 * MILLI, 2_400 * MILLI, 3_400 * MILLI, true);
+        Measurements measurements = new Measurements();
+        stopwatch.addTo(measurements);
+
+        assertThat(SlowOutcomes.describe(measurements, timeline))
+                .containsExactly(
+                        "due at 1 s, and moved: 1 over 1.5 s, 1 late; on average 200 ms unsent, 1100 until sequenced, 1000 on the way back");
+    }
+
+    @Test
     void aStallIsChargedToEveryRequestThatWasDueDuringIt() {
         for (long due = 1_000; due < 3_000; due++) {
             long answered = due >= 2_000 && due < 2_500 ? 2_500 : due + 1;
