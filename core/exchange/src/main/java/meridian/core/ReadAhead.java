@@ -3,19 +3,11 @@ package meridian.core;
 import java.util.stream.Stream;
 import meridian.core.state.Prefetch;
 import meridian.core.state.State;
-import meridian.core.wire.CancelRequest;
-import meridian.core.wire.OrderRequest;
-import meridian.core.wire.ReplaceRequest;
 import meridian.core.wire.Request;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
-import meridian.protocol.sbe.CancelOrderDecoder;
-import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
-import meridian.protocol.sbe.NewOrderDecoder;
-import meridian.protocol.sbe.ReplaceOrderDecoder;
-import meridian.protocol.sbe.ReplaceStopDecoder;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -30,18 +22,15 @@ public final class ReadAhead implements RecordHandler {
     /** Enough for any order or mass quote. Such a record takes several slots. */
     private static final int LONGEST_HELD = 8 * SLOT_BYTES;
 
-    private static final int TAG_OFFSET = Envelope.HEADER_BYTES + ExtendedOrderDecoder.tagEncodingOffset();
+    /** A longer request needs more lines, and with too many at once the first have left the cache before they are used. */
+    private static final int ENOUGH_BYTES = 96 * SLOT_BYTES;
 
     private final RecordHandler next;
     private final Prefetch prefetch;
+    private final Expectations expectations;
     private final byte[] slots = new byte[RECORDS * LONGEST_HELD];
     private final UnsafeBuffer payloads = new UnsafeBuffer(slots);
     private final Held[] records = Stream.generate(Held::new).limit(RECORDS).toArray(Held[]::new);
-    private final Request header = new Request(slots);
-    private final OrderRequest order = new OrderRequest(slots);
-    private final CancelRequest cancel = new CancelRequest(slots);
-    private final ReplaceRequest replace = new ReplaceRequest(slots);
-    private final LiquidateDecoder proposal = new LiquidateDecoder();
     private int held;
     private int usedBytes;
 
@@ -57,6 +46,7 @@ public final class ReadAhead implements RecordHandler {
     ReadAhead(State state, RecordHandler next) {
         this.next = next;
         this.prefetch = state.prefetch;
+        this.expectations = new Expectations(prefetch, slots);
     }
 
     @Override
@@ -83,7 +73,7 @@ public final class ReadAhead implements RecordHandler {
         record.start = usedBytes;
         record.length = length;
         usedBytes += BitUtil.align(length, SLOT_BYTES);
-        if (++held == RECORDS) {
+        if (++held == RECORDS || usedBytes >= ENOUGH_BYTES) {
             flush();
         }
     }
@@ -94,8 +84,7 @@ public final class ReadAhead implements RecordHandler {
         usedBytes = 0;
         for (int index = 0; index < count; index++) {
             Held record = records[index];
-            expect(record.writerId, record.start);
-            expectTag(record);
+            expectations.add(record.writerId, record.start);
         }
         prefetch.run();
         for (int index = 0; index < count; index++) {
@@ -110,49 +99,5 @@ public final class ReadAhead implements RecordHandler {
         return kind == RecordKind.SERVICE
                 && length >= Envelope.HEADER_BYTES
                 && Envelope.templateId(payload, offset) == LiquidateDecoder.TEMPLATE_ID;
-    }
-
-    private void expectTag(Held record) {
-        if (record.length < Envelope.HEADER_BYTES + ExtendedOrderDecoder.attachToEncodingOffset()) {
-            return;
-        }
-        int cargo = Envelope.cargoOffset(payloads, record.start, record.length);
-        if (Envelope.isTagged(payloads, record.start + cargo, record.length - cargo)) {
-            prefetch.expectTag(record.writerId, payloads, record.start + cargo + TAG_OFFSET);
-        }
-    }
-
-    /** A short or malformed request is read together with whatever else its slot holds, which gives a harmless hint. */
-    private void expect(int session, int slot) {
-        header.moveTo(slot);
-        switch (header.templateId()) {
-            case NewOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.TEMPLATE_ID -> {
-                order.moveTo(slot);
-                prefetch.expectOrder(
-                        session,
-                        order.clientOrderId(),
-                        order.instrumentId(),
-                        order.side(),
-                        order.price(),
-                        order.quantity());
-            }
-            case CancelOrderDecoder.TEMPLATE_ID -> {
-                cancel.moveTo(slot);
-                prefetch.expectCancel(session, cancel.orderRef());
-            }
-            case ReplaceOrderDecoder.TEMPLATE_ID, ReplaceStopDecoder.TEMPLATE_ID -> {
-                replace.moveTo(slot);
-                prefetch.expectReplace(session, replace.orderRef(), replace.price());
-            }
-            case LiquidateDecoder.TEMPLATE_ID -> {
-                proposal.wrap(payloads, slot + Envelope.HEADER_BYTES, 0, LiquidateDecoder.SCHEMA_VERSION);
-                prefetch.expectLiquidation(
-                        proposal.accountId(),
-                        proposal.liquidationCount(),
-                        proposal.instrumentId(),
-                        proposal.counterparties(0));
-            }
-            default -> prefetch.expectSession(session);
-        }
     }
 }

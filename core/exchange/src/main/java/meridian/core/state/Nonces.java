@@ -5,6 +5,7 @@ import meridian.core.store.Chains;
 import meridian.core.store.Column;
 import meridian.core.store.HashSalt;
 import meridian.core.store.Layout;
+import meridian.core.store.Numbers;
 import meridian.core.store.PooledTable;
 import meridian.core.store.Records;
 import meridian.core.store.RowOrder;
@@ -24,7 +25,7 @@ public final class Nonces extends PooledTable {
     private static final Column MADE_AT = LAYOUT.number("madeAt");
 
     private final State state;
-    private final Chains byNonce = new Chains(this);
+    final Chains byNonce = new Chains(this);
     private final SummedSlabs nextByRow;
     private int oldest = NONE;
     private int newest = NONE;
@@ -46,7 +47,7 @@ public final class Nonces extends PooledTable {
         set(row, NONCE, nonce);
         set(row, MADE_AT, madeAt);
         enqueue(row);
-        if (count > state.footprint.room() / ROOM_PER_NONCE_BYTES) {
+        if (count > places()) {
             forgetOldest();
         }
         return true;
@@ -75,9 +76,28 @@ public final class Nonces extends PooledTable {
         forEachInRowOrder(visitor);
     }
 
+    /** For reading ahead: lists and wants those that are forgotten if so many more are spent. */
+    void wantNextToForget(int spent, Numbers rows) {
+        long forgotten = Math.min(spent, count + spent - places());
+        for (int row = oldest; rows.size < forgotten; row = nextByRow.getInt(row)) {
+            rows.add(row);
+            want(row);
+        }
+    }
+
+    int peekSession(int row) {
+        return (int) peek(row, SESSION);
+    }
+
+    private long places() {
+        return state.footprint.room() / ROOM_PER_NONCE_BYTES;
+    }
+
     private boolean has(int session, long nonce) {
         int row = byNonce.first(hash(session, nonce));
-        while (row != NONE && (get(check(row), NONCE) != nonce || getInt(row, SESSION) != session)) {
+        for (int steps = 0;
+                row != NONE && (get(byNonce.checked(row, steps), NONCE) != nonce || getInt(row, SESSION) != session);
+                steps++) {
             row = byNonce.next(row);
         }
         return row != NONE;
@@ -94,7 +114,7 @@ public final class Nonces extends PooledTable {
     }
 
     private void forgetOldest() {
-        int row = check(oldest);
+        int row = checkUnlessTrusting(oldest);
         oldest = --count == 0 ? NONE : nextByRow.getInt(row);
         state.nonceHorizons.raise(getInt(row, SESSION), get(row, MADE_AT));
         byNonce.remove(row);
@@ -104,7 +124,7 @@ public final class Nonces extends PooledTable {
         recycle(row);
     }
 
-    private static int hash(int session, long nonce) {
+    static int hash(int session, long nonce) {
         return (int) (HashSalt.mix(Long.rotateLeft(HashSalt.mix(session), Integer.SIZE) + nonce) >>> Integer.SIZE);
     }
 }

@@ -34,6 +34,11 @@ final class OwnersPrefetch {
         keys[size++] = key;
     }
 
+    /** For a request that names its order by a tag. */
+    void setKey(int place, long key) {
+        keys[place] = key;
+    }
+
     void findAccounts() {
         for (int place = 0; place < size; place++) {
             accounts[place] = (int) state.sessions.peek(sessions[place], Session.ACCOUNT);

@@ -5,7 +5,6 @@ import static meridian.core.store.Table.NONE;
 import meridian.core.store.Numbers;
 import meridian.core.store.WantedLines;
 import meridian.protocol.sbe.Side;
-import org.agrona.DirectBuffer;
 
 /**
  * Brings into the cache what a few coming requests will need, and changes nothing.
@@ -25,6 +24,9 @@ public final class Prefetch {
     private static final int MOST_ORDERS = 1_000;
     private static final int FIRST_STEPS = 8;
 
+    /** How far a chain of tags is followed beyond its first row. */
+    private static final int LATER_TAGS = 2;
+
     private final Instruments instruments;
     private final Accounts accounts;
     private final Orders orders;
@@ -40,6 +42,9 @@ public final class Prefetch {
     private final LevelsPrefetch resting;
     private final LevelsPrefetch moving;
     private final TagsPrefetch tags;
+    private final EndingsPrefetch endings;
+    private final NoncesPrefetch nonces;
+    private final Tags tagRows;
 
     // For each request, in the order of its place among the owners. A cancel and a market order have the price 0.
     private final long[] prices = new long[REQUESTS];
@@ -79,6 +84,9 @@ public final class Prefetch {
         resting = new LevelsPrefetch(state, REQUESTS);
         moving = new LevelsPrefetch(state, REQUESTS);
         tags = new TagsPrefetch(state, REQUESTS);
+        endings = new EndingsPrefetch(state, REQUESTS + MOST_ORDERS);
+        nonces = new NoncesPrefetch(state, REQUESTS);
+        tagRows = state.tags;
     }
 
     public void expectOrder(int session, long orderRef, int instrument, Side side, long price, long quantity) {
@@ -90,19 +98,33 @@ public final class Prefetch {
         prices[place] = price;
     }
 
-    /** For an order that is expected, and has its tag at that offset. */
-    public void expectTag(int session, DirectBuffer request, int offset) {
-        tags.expect(session, request, offset);
+    /** For a request that is expected, and will take the tag at that offset if there is one. */
+    public void expectTag(int session, byte[] request, int offset) {
+        if (request[offset] != 0) {
+            tags.expectNew(session, request, offset);
+        }
     }
 
-    public void expectCancel(int session, long orderRef) {
-        expectReplace(session, orderRef, 0);
-    }
-
-    public void expectReplace(int session, long orderRef, long price) {
+    /** For a replace, or with the price 0 for a cancel. */
+    public void expectChange(int session, long orderRef, long price) {
         int place = owners.expect(session, orderRef);
         changing.add(place);
         prices[place] = price;
+    }
+
+    /** The same for one that names its order by the tag at that offset. */
+    public void expectChange(int session, byte[] request, int offset, long price) {
+        tags.expectName(session, request, offset, owners.size());
+        expectChange(session, 0, price);
+    }
+
+    public void expectNonce(int session, long nonce) {
+        nonces.expect(session, nonce);
+    }
+
+    /** For a request in FIX. */
+    public void expectEngine(int session) {
+        endings.wantEngine(session);
     }
 
     public void expectLiquidation(int account, long liquidationCount, int instrument, int firstCounterparty) {
@@ -117,15 +139,19 @@ public final class Prefetch {
     /** For the requests that are expected. */
     public void run() {
         instruments.touchWhole(books);
-
+        nonces.findOldest();
         wanted.fetch();
-        tags.findPlaces();
         if (owners.size() > 1 || liquidations.size() > 0) {
             mostMet = ORDERS * (owners.size() + liquidations.size());
             owners.findAccounts();
             liquidations.findAccounts();
+            nonces.step();
+            tags.findPlaces();
             listPlaced();
             wanted.fetch();
+            if (tags.nameOrders()) {
+                findOrdersByTag();
+            }
             owners.findBuckets(placing);
             holdings.findMargins();
             valued.findSessions();
@@ -150,6 +176,8 @@ public final class Prefetch {
             fetchAroundOrders();
         }
         owners.clear();
+        tags.clear();
+        nonces.clear();
         placing.clear();
         changing.clear();
         books.clear();
@@ -217,7 +245,18 @@ public final class Prefetch {
         sweeps.step(met, mostMet);
         resting.step();
         moving.step();
+        tags.step();
+        nonces.step();
         wanted.fetchUrgent();
+    }
+
+    private void findOrdersByTag() {
+        tags.findRows();
+        step();
+        for (int row = 0; row < LATER_TAGS && tags.findLaterRows(); row++) {
+            step();
+        }
+        tags.findOrders(owners);
     }
 
     private void finishSweeps() {
@@ -237,6 +276,9 @@ public final class Prefetch {
                 holdings.expectHeld(owners.account(place), number);
                 if (listArrival(side, prices[place], quantities[place], resting)) {
                     holdings.expectReceived(owners.account(place), number);
+                    if (tags.taken() > 0) {
+                        endings.expectTaker(owners.session(place));
+                    }
                 }
             }
         }
@@ -303,6 +345,7 @@ public final class Prefetch {
     }
 
     private void fetchAroundOrders() {
+        int wideNamed = wide.size;
         for (int index = 0; index < met.size; index++) {
             listAround(met.values[index]);
             holdings.expectReceived(listOwner(met.values[index]), sideNumber(met.values[index]));
@@ -312,6 +355,9 @@ public final class Prefetch {
         wanted.fetch();
         int joinedRings = rings.size();
         listLeftRings();
+        for (int index = 0; index < wide.size; index++) {
+            endings.expect(wide.values[index], index >= wideNamed);
+        }
         owners.findBuckets();
         rings.findBuckets();
         holdings.findBuckets();
@@ -321,8 +367,10 @@ public final class Prefetch {
             wantWhole(rings.order(place));
         }
         holdings.findRows();
-        orders.wantFree(placing.size * 5 / 4 - named.size - met.size, joinedRings == 0 ? 1 : Order.WIDTH);
-        wanted.fetch();
+        int newRows = placing.size * 5 / 4 - named.size - met.size;
+        orders.wantFree(newRows, joinedRings + tags.taken() == 0 ? 1 : Order.WIDTH);
+        tagRows.wantFree(Math.min(newRows, tags.taken()), Tags.WIDTH);
+        endings.finish();
 
         named.clear();
         met.clear();

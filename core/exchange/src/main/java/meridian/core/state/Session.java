@@ -18,7 +18,7 @@ public final class Session extends Cursor {
     private static final Column ORDERS_ONLY = LAYOUT.unsigned("ordersOnly", Layout.FLAG_BITS);
     private static final Column OUTDATED = LAYOUT.unsigned("outdated", Layout.FLAG_BITS);
     private static final Column READ_ONLY = LAYOUT.unsigned("readOnly", Layout.FLAG_BITS);
-    private static final Column SPEAKS_FIX = LAYOUT.unsigned("speaksFix", Layout.FLAG_BITS);
+    static final Column SPEAKS_FIX = LAYOUT.unsigned("speaksFix", Layout.FLAG_BITS);
     private static final Column ORDERS_PER_SECOND = LAYOUT.signed("ordersPerSecond", Integer.SIZE);
     private static final Column BURST = LAYOUT.signed("burst", Integer.SIZE);
     private static final Column FIRM_BPS = LAYOUT.unsigned("firmBps", Short.SIZE);

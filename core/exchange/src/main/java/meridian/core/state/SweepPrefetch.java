@@ -124,7 +124,7 @@ final class SweepPrefetch {
             makers.add(row);
             long left = wantedOfQueue[queue] - orders.peek(row, Order.OPEN);
             int next = (int) orders.peek(row, Order.QUEUE.next());
-            orders.wantSecondLineIf(1 - noneNegative(left), row);
+            orders.wantSecondLineIf((1 - noneNegative(left)) | (int) orders.peek(row, Order.USES_SECOND_LINE), row);
             wantedOfQueue[queues.size] = left;
             queues.addIf(noneNegative((left - 1) | (next - 1)), next);
         }

@@ -44,6 +44,7 @@ final class TagPages extends PackedTable {
     private static final int WIDTH = 32;
     private static final int WORDS = 28;
     private static final int WORDS_PER_LINE = 8;
+    private static final int LONGEST_ENTRY = 7;
     private static final int KIND_BITS = 2;
     private static final int SERIES_BITS = Layout.ID_BITS + KIND_BITS;
 
@@ -133,16 +134,35 @@ final class TagPages extends PackedTable {
         return row * WIDTH + used;
     }
 
-    /** For reading ahead, with any ID at all. */
-    void wantSeries(int session) {
+    /** For reading ahead, with any ID at all. Returns the series. */
+    int wantSeries(int session, Kind kind) {
         openBySeries.wantWord(session << (KIND_BITS - 1));
+        return (session << KIND_BITS) | kind.code;
     }
 
-    /** After that: the page on which most of the session's entries go. */
-    void wantOpenPage(int session) {
-        int row = openBySeries.getInt(session << KIND_BITS);
-        for (int word = 0; word < WIDTH; word += WORDS_PER_LINE) {
-            wantWord(row * WIDTH + word);
+    /** After that. Returns the page. */
+    int wantOpenPage(int series) {
+        int row = openBySeries.getInt(series);
+        want(row);
+
+        return row;
+    }
+
+    /** And after that. A page that has no room left is read whole. */
+    void wantNextEntry(int row) {
+        int first = WIDTH - WORDS + (int) peek(row, USED);
+        int isFull = (WIDTH - LONGEST_ENTRY - first) >>> (Integer.SIZE - 1);
+        for (int word = WORDS_PER_LINE; word < WIDTH; word += WORDS_PER_LINE) {
+            int isWritten = ((first - word - WORDS_PER_LINE) & (word - first - LONGEST_ENTRY)) >>> (Integer.SIZE - 1);
+            wantWordIf(isFull | isWritten, row * WIDTH + word);
+        }
+    }
+
+    /** Likewise: the pages that so many entries may begin. */
+    void wantNewPages(int entries) {
+        int first = (highestRow() + 1) * WIDTH;
+        for (int word = 0; word < entries * LONGEST_ENTRY; word += WORDS_PER_LINE) {
+            wantWord(first + word);
         }
     }
 

@@ -28,7 +28,8 @@ public final class Tags extends PooledTable {
     /** As many requests as a FIX connection can have without an answer. */
     private static final int MOST_KEPT_OF_A_SESSION = 4_096;
 
-    private static final Layout LAYOUT = Layout.chained("orderTag", 16);
+    static final int WIDTH = 16;
+    private static final Layout LAYOUT = Layout.chained("orderTag", WIDTH);
     private static final Column ACCOUNT = LAYOUT.unsigned("accountId", Layout.ID_BITS);
     private static final Column SESSION = LAYOUT.unsigned("sessionId", Layout.ID_BITS);
     private static final Column INSTRUMENT = LAYOUT.unsigned("instrumentId", Layout.SHORT_ID_BITS);
@@ -55,7 +56,7 @@ public final class Tags extends PooledTable {
             (tags, row) -> tags.get(row, PLACE) != 0 ? tags.get(row, PLACE) : (1L << 62) + tags.key(row);
 
     private final State state;
-    private final Chains byText = new Chains(this);
+    final Chains byText = new Chains(this);
     private final SummedSlabs nextByRow;
     private final SummedSlabs countByAccount;
     private final LatestTags latest;
@@ -89,7 +90,7 @@ public final class Tags extends PooledTable {
     /** Returns whether the account has the tag. */
     public boolean lookUp(int account, Tag tag, TagOutcome into) {
         int row = byText.first(tag.hash(account));
-        while (row != NONE && !matches(check(row), account, tag)) {
+        for (int steps = 0; row != NONE && !matches(byText.checked(row, steps), account, tag); steps++) {
             row = byText.next(row);
         }
         if (row == NONE) {
@@ -100,9 +101,27 @@ public final class Tags extends PooledTable {
     }
 
     /** For reading ahead. */
-    void want(int account, Tag tag) {
-        byText.wantHead(tag.hash(account));
+    void wantCount(int account) {
         countByAccount.wantWord(account >>> 1);
+    }
+
+    /** Likewise, for any number at all. */
+    void wantWhole(int row) {
+        want(row);
+        wantSecondLineIf(1, row);
+    }
+
+    /** Likewise: what finds its order in the {@link OrderIndex}. */
+    long peekOrderKey(int row) {
+        return OrderIndex.orderKey((int) peek(row, SESSION), peek(row, ORDER_REF));
+    }
+
+    /** Likewise. Returns the account. */
+    int peekText(int row, Tag into) {
+        for (int word = 0; word < Tag.WORDS; word++) {
+            into.words[word] = peek(row, TEXT[word]);
+        }
+        return (int) peek(row, ACCOUNT);
     }
 
     /** Whether there is a place for the new tag of an open order. */
@@ -284,7 +303,7 @@ public final class Tags extends PooledTable {
 
     /** The last tag that this one's order has had. */
     private int latest(int row) {
-        return check(latest.getOrDefault(orderId(row), row));
+        return checkUnlessTrusting(latest.getOrDefault(orderId(row), row));
     }
 
     private boolean followsAnotherRow(int row) {

@@ -19,6 +19,7 @@ public final class Chains {
     private static final int LINE_BUCKETS = 1 << LINE_BITS;
 
     private static final int SPLITS = 128;
+    private static final int TRUSTED_STEPS = 4;
 
     private final Numbers twins = new Numbers(SPLITS);
     private final Table table;
@@ -58,6 +59,21 @@ public final class Chains {
     /** For reading ahead: as {@link #first}, from the {@link #bucket}. */
     public int peekFirst(int bucket) {
         return heads.getInt(bucket);
+    }
+
+    /** For reading ahead: the hash under which any row at all was added. */
+    public int peekHash(int row) {
+        return (int) (table.peekLong(row * table.width + LINK) >>> Integer.SIZE);
+    }
+
+    /** For reading ahead. */
+    public void wantRow(int row) {
+        table.want(row);
+    }
+
+    /** For a row so many steps down its chain. Only the first few may go unchecked, since a damaged link must not make a circle. */
+    public int checked(int row, int steps) {
+        return steps < TRUSTED_STEPS ? table.checkUnlessTrusting(row) : table.check(row);
     }
 
     public int next(int row) {
@@ -110,7 +126,7 @@ public final class Chains {
 
     private int ahead(int row) {
         int ahead = first(hashOf(row));
-        while (ahead != NONE && next(table.check(ahead)) != row) {
+        for (int steps = 0; ahead != NONE && next(checked(ahead, steps)) != row; steps++) {
             ahead = next(ahead);
         }
         invariant(ahead != NONE, "an index loses no entry");
@@ -124,8 +140,8 @@ public final class Chains {
         int row = first(twin);
         half = Integer.highestOneBit(++buckets);
         heads.setInt(twin, NONE);
-        while (row != NONE) {
-            int next = next(table.check(row));
+        for (int steps = 0; row != NONE; steps++) {
+            int next = next(checked(row, steps));
             invariant((hashOf(row) & twinBits) == twin, "a bucket leads to its own chain");
             push(row, hashOf(row));
             row = next;

@@ -5,7 +5,7 @@ import java.util.function.IntConsumer;
 /** Records that are found by their keys. They are derived, unless a subclass says how to visit them. The layout must be {@link Layout#chained}. */
 @SuppressWarnings("this-escape") // Chains is given the table once the superclass has laid it out.
 public abstract class KeyedTable extends PooledTable {
-    private static final int TRUSTED_STEPS = 4;
+    private static final int PEEKED_STEPS = 4;
 
     private final Chains chains = new Chains(this);
 
@@ -17,8 +17,7 @@ public abstract class KeyedTable extends PooledTable {
     public final int find(long key) {
         int row = chains.first(Chains.hash(key));
         for (int step = 0; row != NONE && peekKey(row, width) != key; step++) {
-            // A damaged link must not make a circle.
-            row = chains.next(step < TRUSTED_STEPS ? checkUnlessTrusting(row) : check(row));
+            row = chains.next(chains.checked(row, step));
         }
         return row == NONE ? NONE : checkUnlessTrusting(row);
     }
@@ -26,7 +25,7 @@ public abstract class KeyedTable extends PooledTable {
     /** For reading ahead: as {@link #find}, but it checks nothing and soon gives up. */
     public final int peekRow(long key) {
         int row = chains.first(Chains.hash(key));
-        for (int step = 0; step < TRUSTED_STEPS && row != NONE && peekKey(row, width) != key; step++) {
+        for (int step = 0; step < PEEKED_STEPS && row != NONE && peekKey(row, width) != key; step++) {
             row = chains.peekNext(row);
         }
         return row;

@@ -146,9 +146,7 @@ public final class Responses {
                 .orderType(request.orderType())
                 .timeInForce(request.timeInForce())
                 .reduceOnly(request.reduceOnly());
-        for (int index = 0; index < ExtendedOrderDecoder.tagLength(); index++) {
-            accepted.tag(index, request.tag(index));
-        }
+        accepted.putTag(request.buffer().byteArray(), request.offset() + ExtendedOrderDecoder.tagEncodingOffset());
         send(extendedAccepted, ticket.session);
         if (ticket.session.speaksFix()) {
             fix.accepted(ticket);
