@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReadAheadTest {
     private static final int RUN = 200;
 
-    private record Seen(RecordKind kind, int writer, byte[] payload) {}
+    private record Seen(RecordKind kind, int writer, UnsafeBuffer payload) {}
 
     private final Core core = new Core(Cores.DEAF);
     private final Map<Integer, List<Seen>> byTemplate = new HashMap<>();
@@ -44,7 +44,7 @@ class ReadAheadTest {
             for (int flaws : new int[] {0, 1, 8, 64}) {
                 for (int count = 0; count < RUN; count++) {
                     Seen seen = alike.get(random.nextInt(alike.size()));
-                    byte[] payload = spoilt(seen.payload(), flaws, random);
+                    byte[] payload = spoilt(seen.payload().byteArray(), flaws, random);
                     int writer = random.nextInt(64) < flaws ? random.nextInt() : seen.writer();
                     int length = flaws == 1 ? Envelope.HEADER_BYTES : payload.length;
                     readAhead.onRecord(++sent, 0, seen.kind(), writer, new UnsafeBuffer(payload), 0, length);
@@ -78,7 +78,7 @@ class ReadAheadTest {
                         payload.getBytes(offset, bytes);
                         byTemplate
                                 .computeIfAbsent(Envelope.templateId(payload, offset), template -> new ArrayList<>())
-                                .add(new Seen(kind, writer, bytes));
+                                .add(new Seen(kind, writer, new UnsafeBuffer(bytes)));
                     }
                 });
     }
