@@ -30,7 +30,7 @@ class DamagedEntryTest {
                 .orElseThrow();
 
         away.kill();
-        long lastIndex = away.disk.entries.size() - 1;
+        long lastIndex = away.disk.entries.size() - 1L;
         run.require(
                 run.runUntil(Run.PROMISED_NANOS * 10, () -> leader.appliedIndex > lastIndex + MISSED_ENTRIES),
                 "no input");
