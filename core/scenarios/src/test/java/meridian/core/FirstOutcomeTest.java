@@ -98,12 +98,15 @@ class FirstOutcomeTest {
     @Test
     void aCopyThatOutlivesTheMemoryOfItsRejectionStillDoesNotExecute() {
         long madeMillis = NANOSECONDS.toMillis(send.nowNanos());
-        buyOnce("a", 20, madeMillis + 1_000);
-        alice.isRefused(RejectReason.InsufficientFunds);
         send.alive(Sender.NODE, 2, 1);
         send.tick();
-        for (int count = 0; count < 300; count++) {
+        for (int count = 0; count < 600; count++) {
             alice.buys(0).tagged("b" + count).at(99);
+            if (count == 300) {
+                // Only a rejection for which the account had no place is forgotten within five minutes.
+                buyOnce("a", 20, madeMillis + 1_000);
+                alice.isRefused(RejectReason.VenueFull);
+            }
         }
         send.alive(Sender.NODE, 2, 4_096);
         send.deposit(alice.account(), Exchange.DOLLARS, 5_000);
