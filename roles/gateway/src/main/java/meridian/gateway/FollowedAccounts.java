@@ -27,8 +27,8 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Answers those who follow an account, from the recent output that the replica keeps anyway. Nothing is remembered from one question to
- * the next, so any replica can answer the next, and each answer checks the password at its own record.
+ * Answers those who follow an account, from the recent output that the replica keeps anyway. No answer depends on an earlier
+ * question, so any replica can answer the next, and each answer checks the password at its own record.
  */
 final class FollowedAccounts {
     /** A follower that is further behind cannot go on. One record can cancel 10,000 orders. */
@@ -36,7 +36,7 @@ final class FollowedAccounts {
 
     private static final long QUIET_NANOS = SECONDS.toNanos(2);
 
-    /** These are about ten times what they take, so followers get a tenth of this thread's time at most. */
+    /** These are about four times what they take, so followers get a quarter of this thread's time at most (journal/1301). */
     private static final long NANOS_PER_QUESTION = MICROSECONDS.toNanos(20);
 
     private static final long NANOS_PER_ITEM = MICROSECONDS.toNanos(1);
@@ -81,6 +81,8 @@ final class FollowedAccounts {
     /** Each that has ever waited, which is about the order in which they fall due. */
     private final Queue<Asked> timers = new ArrayDeque<>();
 
+    private final QuietAccounts quiet = new QuietAccounts();
+
     private final Int2ObjectHashMap<Set<Asked>> waitingBySession = new Int2ObjectHashMap<>();
 
     FollowedAccounts(ReplicaContext replica, FrontEnds frontEnds) {
@@ -92,10 +94,18 @@ final class FollowedAccounts {
     }
 
     void onQuestion(Question question) {
-        line.add(new Asked(question, nowNanos() + QUIET_NANOS));
+        Asked asked = new Asked(question, nowNanos() + QUIET_NANOS);
+        int[] sessionIds =
+                question.followsPassword(asked.claim.sessionId()) ? quiet.sessionsIfQuiet(asked.claim) : null;
+        if (sessionIds == null) {
+            line.add(asked);
+        } else {
+            await(asked, sessionIds);
+        }
     }
 
     void onResponse(int sessionId) {
+        quiet.onResponse(sessionId);
         if (!waitingBySession.isEmpty() && waitingBySession.containsKey(sessionId)) {
             List.copyOf(waitingBySession.get(sessionId)).forEach(this::wake);
         }
@@ -147,7 +157,10 @@ final class FollowedAccounts {
                 || found.session().disabled()
                 || found.session().kind() != SessionKind.Trader) {
             AccountResponses.refusal(AccountResponses.NO_ACCESS).answer(asked.question);
-        } else if (asked.claim.firstResponse() > found.responses() && nowNanos() - asked.dueNanos < 0) {
+            return;
+        }
+        quiet.onCounted(asked.claim.sessionId(), found.sessionIds(), found.responses());
+        if (asked.claim.firstResponse() > found.responses() && nowNanos() - asked.dueNanos < 0) {
             await(asked, found.sessionIds());
         } else if (asked.question.isLinkBackedUp() && countFrom(asked.claim.firstResponse(), found) > 0) {
             awaitingLink.add(asked);

@@ -93,6 +93,26 @@ class FollowingTest {
     }
 
     @Test
+    void aBatchCostsEachReplicaOneLookAtTheCore() {
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        Reader reader = new Reader(BOB, SteppedVenue.PASSWORD);
+        venue.runMillis(5_000);
+        venue.replicas().forEach(replica -> replica.looks = 0);
+        // The role looks for other reasons too, as often in the next 15 s as in these.
+        venue.runMillis(15_000);
+        venue.replicas().forEach(replica -> replica.looks = -replica.looks);
+
+        for (int batch = 0; batch < 50; batch++) {
+            alice.order();
+            venue.runMillis(300);
+        }
+
+        assertThat(reader.of(ALICE)).hasSize(50);
+        assertThat(venue.replicas())
+                .allSatisfy(replica -> assertThat(replica.looks).isLessThan(60));
+    }
+
+    @Test
     void aFollowerHearsNothingFromTheRecordThatDisablesItsSession() {
         venue.openSession(READER);
         LibraryClient alice = new LibraryClient(venue, ALICE);

@@ -229,8 +229,12 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
         return core;
     }
 
+    /** How often its role has asked the core. */
+    int looks;
+
     @Override
     public <T> void ask(Function<Core, T> look, Consumer<T> answer) {
+        looks++;
         questions.add(() -> answer.accept(look.apply(core)));
     }
 
