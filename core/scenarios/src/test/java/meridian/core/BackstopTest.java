@@ -42,16 +42,17 @@ class BackstopTest {
     }
 
     @Test
-    void aFirmTakesWhatRestoresTheMarginOfAnAccountThatHasWaited() throws IOException {
+    void aFirmTakesWhatRestoresTheInitialMarginOfAnAccountThatHasWaited() throws IOException {
         send.enrol(firm.account(), ANY);
         exchange.jump(PERPETUAL, BELOW_MAINTENANCE);
         exchange.goOnBesideACopy();
 
         liquidateAfterAWait();
 
-        firm.hears("filled #0: 4200 at 5583600 as Takeover, 0 open, fee 0");
-        assertThat(alice.size()).isEqualTo(COIN - 4_200);
-        assertThat(alice.margin().equity()).isGreaterThan(alice.margin().maintenance());
+        firm.hears("filled #0: 6759 at 5583600 as Takeover, 0 open, fee 0");
+        assertThat(alice.size()).isEqualTo(COIN - 6_759);
+        assertThat(alice.margin().equity())
+                .isGreaterThanOrEqualTo(alice.margin().initial());
         assertThat(bob.size()).isEqualTo(-COIN);
     }
 
@@ -127,7 +128,7 @@ class BackstopTest {
 
         exchange.jump(PERPETUAL, BELOW_MAINTENANCE);
         liquidateAfterAWait();
-        exchange.jump(PERPETUAL, BELOW_HALF);
+        exchange.jump(PERPETUAL, BANKRUPT);
         liquidateAfterAWait();
 
         assertThat(firm.size()).isPositive();

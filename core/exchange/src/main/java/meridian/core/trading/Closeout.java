@@ -105,10 +105,19 @@ final class Closeout {
 
     /** Just enough to bring the account a quarter of the way from maintenance to initial margin, if it trades at this price. */
     long wantedAt(long price) {
+        return wantedAt(price, 1);
+    }
+
+    /** All the way to initial margin, or in a fall the account would be back within a second. */
+    long wantedForTakeover() {
+        return wantedAt(takeoverPrice(), 4);
+    }
+
+    private long wantedAt(long price, int quarters) {
         Instrument perpetual = ticket.instrument();
         Totals now = totals();
         long size = ticket.order.open();
-        long missing = target(now.maintenance(), now.initial()) + fee() - now.equity();
+        long missing = target(now.maintenance(), now.initial(), quarters) + fee() - now.equity();
         if (missing <= 0 || size == 0) {
             return 0;
         }
@@ -117,7 +126,10 @@ final class Closeout {
         }
         long mark = perpetual.referencePrice();
         long givenBps = ceil(BPS, Sides.signed(ticket.order.side(), price - mark), mark);
-        long reliefBps = target(MarginRates.maintenanceBps(perpetual, size), MarginRates.initialBps(perpetual, size, 0))
+        long reliefBps = target(
+                        MarginRates.maintenanceBps(perpetual, size),
+                        MarginRates.initialBps(perpetual, size, 0),
+                        quarters)
                 - givenBps
                 - perpetual.liquidationFeeBps();
         long freed = bps(perpetual.down(mark, size), Math.max(0, Math.min(BPS, reliefBps)));
@@ -183,7 +195,7 @@ final class Closeout {
         return totals;
     }
 
-    private static long target(long maintenance, long initial) {
-        return (3 * maintenance + initial) / 4;
+    private static long target(long maintenance, long initial, int quarters) {
+        return ((4 - quarters) * maintenance + quarters * initial) / 4;
     }
 }

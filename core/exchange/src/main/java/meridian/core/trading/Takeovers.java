@@ -38,7 +38,7 @@ final class Takeovers {
         int firms = state.backstops.firms();
         long first = state.venue.executions();
         for (int turn = 0; turn <= firms; turn++) {
-            long wanted = closeout.wantedAt(closeout.takeoverPrice());
+            long wanted = closeout.wantedForTakeover();
             if (wanted == 0) {
                 return;
             }

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCause;
@@ -263,6 +264,7 @@ final class Liquidation {
         }
         if (order.open > 0
                 && discount >= 0
+                && wanted(order, instrument.mark()) > 0
                 && (!stalled || pool.stalls == MAX_STALLS)
                 && (isBelowHalf() || named.names().contains(-2))) {
             takeOver(order);
@@ -307,7 +309,7 @@ final class Liquidation {
         Instrument book = order.instrument;
         long price = book.clampPrice(book.mark() + (order.buys() ? discount : -discount));
         for (Account taker : venue.backstop.takers(book)) {
-            long wanted = order.open == 0 ? 0 : wanted(order, price);
+            long wanted = order.open == 0 ? 0 : wanted(order, price, (maintenance, initial) -> initial);
             long quantity = wanted == 0 ? 0 : venue.backstop.turn(taker, order, price, wanted);
             if (quantity > 0) {
                 venue.countIf(!isBelowHalf(), Case.TAKEOVER_AFTER_A_WAIT);
@@ -446,10 +448,14 @@ final class Liquidation {
 
     /** The order must still be open. */
     private long wanted(Order order, long price) {
+        return wanted(order, price, (maintenance, initial) -> (3 * maintenance + initial) / 4);
+    }
+
+    private long wanted(Order order, long price, LongBinaryOperator aim) {
         Instrument instrument = order.instrument;
         long size = Math.abs(order.position.size);
         long mark = instrument.mark();
-        long missing = (3 * pool.maintenanceOfPositions() + pool.initialOfPositions()) / 4
+        long missing = aim.applyAsLong(pool.maintenanceOfPositions(), pool.initialOfPositions())
                 + bps(order.filledValue, instrument.liquidationFeeBps)
                 - pool.equity();
         if (missing <= 0) {
@@ -459,7 +465,7 @@ final class Liquidation {
             return size;
         }
         long given = Numbers.ceil(BPS * (order.buys() ? price - mark : mark - price), mark);
-        long relief = (3 * instrument.maintenanceRate(size) + instrument.initialRate(size)) / 4
+        long relief = aim.applyAsLong(instrument.maintenanceRate(size), instrument.initialRate(size))
                 - given
                 - instrument.liquidationFeeBps;
         long freed = relief <= 0 ? 0 : bps(instrument.down(mark, size), Math.min(BPS, relief));
