@@ -258,7 +258,10 @@ final class Bookkeeper implements OutputHandler {
         account.orders.remove(order);
         account.waiting.remove(order);
         switch (cancelled.reason()) {
-            case ReduceOnly -> verdict.reached(Event.TRIMMED);
+            case ReduceOnly -> {
+                verdict.reached(Event.TRIMMED);
+                isolation.onTrimmed(order);
+            }
             case PairedOrder -> verdict.reached(Event.PARTNER_CANCELLED);
             case Expired, TimerExpired -> verdict.reached(Event.EXPIRED);
             case PositionClosed -> verdict.reached(Event.ENDED_WITH_POSITION);

@@ -9,6 +9,10 @@ final class Isolation {
     private final Ledger ledger;
     private final Verdict verdict;
 
+    // Of the record in hand. A mass quote's entries are reported only after the orders that they have trimmed.
+    private Account openedByQuote;
+    private long trimmedHolds;
+
     Isolation(Ledger ledger, Verdict verdict) {
         this.ledger = ledger;
         this.verdict = verdict;
@@ -17,9 +21,15 @@ final class Isolation {
     /** For an order that has just passed risk, and counts in its pool. */
     void onEntered(Account pool, OpenOrder order) {
         if (pool.isIsolated() && !isClosing(pool, order)) {
+            openedByQuote = order.quote ? pool : openedByQuote;
             pool.changed();
             topUp(pool, Math.max(0, order.book.listing.slack() - spare(pool, order.book)));
         }
+    }
+
+    /** An earlier entry of the same mass quote may have topped the pool up for what this order held. */
+    void onTrimmed(OpenOrder order) {
+        trimmedHolds += order.hold();
     }
 
     /** Whatever else has moved is read from the core. */
@@ -32,6 +42,7 @@ final class Isolation {
                 if (margin < pool.balance) {
                     giveBack(pool, pool.balance - margin, nowNanos);
                 } else if ((request.kind() == Request.Kind.LEVERAGE && request.account() == pool)
+                        || (pool == openedByQuote && margin - pool.balance <= trimmedHolds)
                         || request.kind() == Request.Kind.CORRECTION) {
                     topUp(pool, margin - pool.balance);
                 } else if (margin > pool.balance) {
@@ -39,6 +50,8 @@ final class Isolation {
                 }
             }
         }
+        openedByQuote = null;
+        trimmedHolds = 0;
     }
 
     private void topUp(Account pool, long amount) {

@@ -115,7 +115,7 @@ final class ExtendedOrders {
         }
         order.partner = partner(
                 order,
-                request.pairedWith() == -1 && request.attachTo() != Attachment.None
+                request.pairedWith() == -1 && request.attachTo() != Attachment.None && order.ref > 1
                         ? order.ref - 1
                         : request.pairedWith());
         if (attaches) {
