@@ -13,14 +13,13 @@ public final class SlowOutcomes {
     private static final long SECOND_NANOS = 1_000_000_000;
     private static final long SLOT_NANOS = 1_000_000;
 
-    /** The last three are sums of milliseconds. */
-    private enum Tally {
-        SLOW,
-        LATE,
-        UNSENT,
-        UNSEQUENCED,
-        RETURNING
-    }
+    // What is tallied. The last three are sums of milliseconds.
+    private static final int SLOW = 0;
+    private static final int LATE = 1;
+    private static final int UNSENT = 2;
+    private static final int UNSEQUENCED = 3;
+    private static final int RETURNING = 4;
+    private static final int PARTS = 5;
 
     /** When the last request that was due in each millisecond was sent. That saves keeping a second time for every request. */
     private final long[] sentNanos;
@@ -29,7 +28,7 @@ public final class SlowOutcomes {
 
     SlowOutcomes(Timeline timeline) {
         sentNanos = new long[(int) (timeline.endNanos() / SLOT_NANOS) + 1];
-        tallies = new long[seconds(timeline)][2][Tally.values().length];
+        tallies = new long[seconds(timeline)][2][PARTS];
     }
 
     private static int seconds(Timeline timeline) {
@@ -45,11 +44,11 @@ public final class SlowOutcomes {
         if (nowNanos - dueNanos > SLOW_NANOS) {
             long sent = Math.min(sentNanos[(int) (dueNanos / SLOT_NANOS)], sequencedNanos);
             long[] tally = tallies[(int) (dueNanos / SECOND_NANOS)][moved ? 1 : 0];
-            tally[Tally.SLOW.ordinal()]++;
-            tally[Tally.LATE.ordinal()] += nowNanos - sent > TwoSeconds.NANOS ? 1 : 0;
-            tally[Tally.UNSENT.ordinal()] += (sent - dueNanos) / SLOT_NANOS;
-            tally[Tally.UNSEQUENCED.ordinal()] += (sequencedNanos - sent) / SLOT_NANOS;
-            tally[Tally.RETURNING.ordinal()] += (nowNanos - sequencedNanos) / SLOT_NANOS;
+            tally[SLOW]++;
+            tally[LATE] += nowNanos - sent > TwoSeconds.NANOS ? 1 : 0;
+            tally[UNSENT] += (sent - dueNanos) / SLOT_NANOS;
+            tally[UNSEQUENCED] += (sequencedNanos - sent) / SLOT_NANOS;
+            tally[RETURNING] += (nowNanos - sequencedNanos) / SLOT_NANOS;
         }
     }
 
@@ -57,16 +56,16 @@ public final class SlowOutcomes {
         for (int second = 0; second < tallies.length; second++) {
             for (int moved = 0; moved < 2; moved++) {
                 long[] tally = tallies[second][moved];
-                for (Tally part : Tally.values()) {
-                    if (tally[part.ordinal()] != 0) {
-                        measurements.add(name(second, moved == 1, part), tally[part.ordinal()]);
+                for (int part = 0; part < PARTS; part++) {
+                    if (tally[part] != 0) {
+                        measurements.add(name(second, moved == 1, part), tally[part]);
                     }
                 }
             }
         }
     }
 
-    private static String name(int second, boolean moved, Tally part) {
+    private static String name(int second, boolean moved, int part) {
         return "slow." + second + (moved ? ".moved." : ".stayed.") + part;
     }
 
@@ -75,7 +74,7 @@ public final class SlowOutcomes {
         List<String> lines = new ArrayList<>();
         for (int second = 0; second < seconds(timeline); second++) {
             for (boolean moved : new boolean[] {false, true}) {
-                long slow = measurements.count(name(second, moved, Tally.SLOW));
+                long slow = measurements.count(name(second, moved, SLOW));
                 if (slow > 0) {
                     lines.add(String.format(
                             Locale.ROOT,
@@ -83,10 +82,10 @@ public final class SlowOutcomes {
                             second,
                             moved ? ", and moved" : "",
                             slow,
-                            measurements.count(name(second, moved, Tally.LATE)),
-                            measurements.count(name(second, moved, Tally.UNSENT)) / slow,
-                            measurements.count(name(second, moved, Tally.UNSEQUENCED)) / slow,
-                            measurements.count(name(second, moved, Tally.RETURNING)) / slow));
+                            measurements.count(name(second, moved, LATE)),
+                            measurements.count(name(second, moved, UNSENT)) / slow,
+                            measurements.count(name(second, moved, UNSEQUENCED)) / slow,
+                            measurements.count(name(second, moved, RETURNING)) / slow));
                 }
             }
         }
