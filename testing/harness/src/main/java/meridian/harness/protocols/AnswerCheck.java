@@ -15,7 +15,6 @@ import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.CancelAccountOrderDecoder;
-import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -88,15 +87,13 @@ public final class AnswerCheck implements RecordHandler, OutputHandler {
                 return Facts.ofChange(
                         number(replace.tag()), replace.instrumentId(), replace.price(), replace.quantity());
             }
-            case CancelOrderDecoder.TEMPLATE_ID -> {
-                return changeByFix(bytes, offset, 0, 0);
-            }
+
             case ReplaceStopDecoder.TEMPLATE_ID -> {
                 var replace = new ReplaceStopDecoder().wrapAndApplyHeader(bytes, cargo, header);
                 return changeByFix(bytes, offset, replace.price(), replace.quantity());
             }
             default -> {
-                return 0;
+                return changeByFix(bytes, offset, 0, 0);
             }
         }
     }

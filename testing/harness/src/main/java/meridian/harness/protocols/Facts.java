@@ -27,8 +27,9 @@ final class Facts {
         return mix(mix(ofChange(tag, instrumentId, price, quantity), side.value()), life.value());
     }
 
+    /** Its lower half stands for the order alone. */
     static long ofChange(long tag, int instrumentId, long price, long quantity) {
-        return mix(mix(mix(mix(1, tag), instrumentId), price), quantity);
+        return mix(mix(3, price), quantity) << Integer.SIZE | mix(mix(1, tag), instrumentId) >>> Integer.SIZE;
     }
 
     /** @param order the order's number, as the session's protocol gives it */
@@ -36,8 +37,9 @@ final class Facts {
         return mix(request, order) & ~1L;
     }
 
+    /** A FIX replace of an unknown order is rejected for that even if it has been shed, and the sequence then lacks its terms. */
     static long rejected(long request, RejectReason reason) {
-        return mix(request, -1L - reason.value()) & ~1L;
+        return mix(reason == RejectReason.UnknownOrder ? (int) request : request, -1L - reason.value()) & ~1L;
     }
 
     static long fill(long executionId, long price, long quantity) {
