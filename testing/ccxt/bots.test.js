@@ -95,7 +95,7 @@ async function fundingAndClosedProfitAreThoseOfTheLedger() {
   const funding = await patiently(() => alice.fetchFundingHistory(symbol));
   const entries = await patiently(() => alice.fetchLedger(undefined, undefined, undefined, { type: 'SETTLEMENT' }));
   const ledger = await patiently(() => alice.fetchLedger());
-  assert.ok(funding.some(({ info }) => info.execQty === '1000' && info.execFee > 0));
+  assert.ok(funding.some(({ info }) => info.execQty === '1000' && info.execFee > 0), JSON.stringify(funding));
   assert.equal(-atoms(funding, 'execFee'), atoms(ledger.filter(({ info }) => info.type === 'SETTLEMENT'), 'change'));
   assert.equal(-atoms(funding, 'execFee'), atoms(entries, 'funding'));
   assert.equal(atoms(closes, 'closedPnl'), 800e6 - atoms(funding, 'execFee'));

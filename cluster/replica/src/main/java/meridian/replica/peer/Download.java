@@ -35,7 +35,7 @@ public final class Download {
     }
 
     private void fetchFrom(long offset, Function<ByteBuffer, CompletableFuture<Void>> keep) {
-        peers.snapshotPart(call, sequence, offset, partBytes)
+        var unused = peers.snapshotPart(call, sequence, offset, partBytes)
                 .thenCompose(part -> {
                     int bytes = part.remaining();
                     return bytes == 0

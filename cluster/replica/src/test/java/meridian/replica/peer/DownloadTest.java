@@ -107,6 +107,7 @@ class DownloadTest implements LinkHandler {
         return client.download(node.config(), SEQUENCE, PART_BYTES);
     }
 
+    @SuppressWarnings("ByteBufferBackingArray") // Only the array's identity is wanted.
     private CompletableFuture<Void> keep(ByteBuffer part) {
         byte[] bytes = new byte[part.remaining()];
         partSizes.add(bytes.length);
