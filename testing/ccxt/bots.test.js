@@ -79,7 +79,8 @@ async function fundingAndClosedProfitAreThoseOfTheLedger() {
   await place(bob, symbol, 'sell', 200, 103);
   await eventually(async () => {
     await meridian('set-index FUND-PERP 100');
-    assert.ok((await alice.fetchFundingRateHistory(symbol)).some(({ fundingRate }) => fundingRate > 0));
+    // Interest alone gives less, and may have been paid before the position was opened.
+    assert.ok((await alice.fetchFundingRateHistory(symbol)).some(({ fundingRate }) => fundingRate > 1e-8));
   });
   await patiently(() => bob.cancelAllOrders(symbol));
   await trade('sell', 400, 102);
