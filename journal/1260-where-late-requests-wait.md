@@ -27,6 +27,12 @@ The first part is the desk's backlog. A client's window always lets one request 
 
 **Most late requests belong to sessions that reconnected.** They are 1% of the slow ones, and had all 69 late outcomes of the eight runs after the first. A session that moves by choice gives up its place in one backlog, logs in through the venue's queue, and joins another backlog.
 
+## Waits that the checker passes
+
+A storm of reconnections among 96,000 sessions was reported to have had waits of 8.6 s and no late outcome. We did not have that workload or its record, so this is from reading the code.
+The report counts a wait from when the request was due, and the checker from when it was sent. Losing a front end excuses nothing, and a request that a client leaves unread is in neither figure. That leaves the load's own lateness, for which a run should end with `NOT SHOWN`.
+A starved run of ours had just that form: waits of 10 s, nearly all of it before the request was sent, and none late. The new lines will say whether that storm is the same.
+
 ## Wrong guess
 
 That one of the five changes had done it. Waits of 1.5 s are usual at both commits whenever the venue falls well short of its load, so a slightly slower host turns none into thousands.

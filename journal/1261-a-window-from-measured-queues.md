@@ -60,6 +60,13 @@ In the second and third second of the last two scenes, the venue executed 69% of
 - **Letting the replicas' word lower the distance for good.** One stale report took 100 ms off it, no break came to put that back, and the venue stayed half idle.
 - **Shortening clients' windows at 500 or 550 ms of debt.** The long election took 1,750 ms, but `windowsCostTheVenueNoOrders` failed.
 
+## A starved venue
+
+A run of the outsider on full processors had waits of 14 s. Its cold cores applied about 1,000 records a second, while each of twelve idle desks assumed 10,000, and would not learn better before its trip had ended. Their smallest windows alone were 4.6 s of queue.
+A desk now believes the pace of the present trip at once if the replicas report a jam, and may then go below its smallest window. At three times such a venue's capacity, the worst wait fell from 3,113 ms to 1,570 (`StarvedVenueTest`). It was not run again on real processes.
+
+Believing every queue of over 300 ms refused 6,255 orders after an election at 80%. So a recent pause excuses as much queue, and the pace must be under a quarter of the desk's figure.
+
 ## At full load
 
 These are runs of [the fall](1260-where-late-requests-wait.md#method), in turns. The draft shortened clients' windows from 600 ms of debt on, where the old and the final rule wait for 800.
@@ -69,7 +76,7 @@ These are runs of [the fall](1260-where-late-requests-wait.md#method), in turns.
 | Old | 118, 6, 1 | 219,000, 257,000, 275,000 | 1,442, 1,270, 963 | 2,687, 2,572, 1,557 | 12 or more, 20, 0 |
 | Draft | 7, 4, 1 | 255,000, 246,000, 261,000 | 1,294, 1,106, 1,020 | 3,080, 1,958, 1,868 | 156, 0, 0 |
 
-That is no gain, and perhaps a loss of 4%, which is why the threshold went back.
+That is no gain, and perhaps a loss of 4%, which is why the threshold went back. **The final rule has not been run at full load.**
 
 ## Risk
 

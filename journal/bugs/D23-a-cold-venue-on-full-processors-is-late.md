@@ -29,6 +29,8 @@ That the two earlier failures had these causes is inferred from their figures, w
 
 None here. Neither fix has been found at fault, and the backlog is O7's to bound. The mend of [P22](P22-late-at-the-start-of-a-flood.md) bounds it for clients that keep windows, but not on processors that are starved: there the library's sessions still waited 2.6 s without a fault. Nothing bounds a handover on processors that are that short.
 
+Desks have since learnt [to believe replicas that report a jam](../1261-a-window-from-measured-queues.md#a-starved-venue). In simulated time that keeps clients with windows within 2 s at three times such a venue's capacity (`StarvedVenueTest`). It has not been shown on real processes.
+
 ## Test
 
 `BoundedWaitTest.evenThatOfClientsWhoKeepNoWindow` shows such a backlog in simulated time, and is expected to fail. These runs were made before the last fixes of O7. The slow handover has no test of its own. A review found no way to one that fails every time: the simulation has no Ratis, and real sequencers are slow in this way only while they are starved.

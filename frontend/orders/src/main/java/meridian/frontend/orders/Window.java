@@ -13,6 +13,15 @@ final class Window {
     /** It also rides out a slow fsync or a collection. */
     static final long QUEUE_NANOS = MILLISECONDS.toNanos(100);
 
+    /** A queue at the replicas that is so much longer than a pause explains is a jam. */
+    private static final long JAM_NANOS = MILLISECONDS.toNanos(300);
+
+    /** A pause explains less by one part in so many of the time since. */
+    private static final int PAUSE_FADES = 4;
+
+    /** In a jam, a pace that is so many times less than was assumed is believed at once. */
+    private static final int FAR_SLOWER = 4;
+
     /** What a desk that has not been busy assumes. */
     private static final int LEAST_IDLE_PER_SECOND = Miniature.size(10_000, 240);
 
@@ -52,6 +61,11 @@ final class Window {
     private boolean wasFull;
     private boolean stalled;
 
+    /** From a jam on, for as long as even the smallest window would be one. */
+    private boolean starved;
+
+    private long pauseNanos;
+
     private long sequence;
     private long sequenceAtPoll;
     private long advancedNanos;
@@ -69,7 +83,7 @@ final class Window {
 
     int size(long queueNanos) {
         int onTheWay = (int) (latelyPerSecond * unqueuedTripNanos() / SECOND_NANOS);
-        return Math.max(SMALLEST, INCREMENT + onTheWay + answersIn(queueNanos));
+        return Math.max(starved ? 0 : SMALLEST, INCREMENT + onTheWay + answersIn(queueNanos));
     }
 
     /** The desk's own cycle is no queue that a smaller window could shorten. */
@@ -157,6 +171,8 @@ final class Window {
     /** @param clientsHoldBack that hides a flood, and is no sign of room */
     void poll(long nowNanos, int waiting, boolean clientsHoldBack) {
         long breakNanos = polledNanos - advancedNanos; // Without this thread's own cycle.
+        pauseNanos =
+                Math.max(Math.min(breakNanos, LONGEST_PING_NANOS), pauseNanos - (nowNanos - polledNanos) / PAUSE_FADES);
         noteCycle(nowNanos);
         trip.observe(breakNanos, queuedNanos, hasLeader);
         distance.duringTrip(trip, wasFull);
@@ -165,16 +181,25 @@ final class Window {
         // Desks' answers come in clumps, so a part of a trip shows the pace only once the trip is overdue.
         long busyNanos = trip.busyNanos(nowNanos);
         if (trip.isOver(answered) || busyNanos > unqueuedTripNanos() + QUEUE_NANOS) {
-            boolean floods = clientsHoldBack || trip.receivedSince(sent + waiting) > answersIn(trip.nanos(nowNanos));
-            nanosPerAnswer = floods && busyNanos > QUEUE_NANOS / 2
-                    ? (double) busyNanos / Math.max(1, trip.answeredSince(answered))
-                    : 0;
+            notePace(
+                    busyNanos, clientsHoldBack || trip.receivedSince(sent + waiting) > answersIn(trip.nanos(nowNanos)));
         }
         if (trip.isOver(answered)) {
             endTrip(nowNanos, clientsHoldBack);
             trip.begin(nowNanos, sentNanos, sent + waiting, sent, answered);
             advancedNanos = nowNanos;
         }
+    }
+
+    private void notePace(long busyNanos, boolean floods) {
+        double nanosEach =
+                busyNanos > QUEUE_NANOS / 2 ? (double) busyNanos / Math.max(1, trip.answeredSince(answered)) : 0;
+        boolean jammed = queuedNanos > pauseNanos + JAM_NANOS && nanosEach * perSecond > FAR_SLOWER * SECOND_NANOS;
+        if (jammed) {
+            perSecond = SECOND_NANOS / nanosEach; // The trip may not end for seconds.
+        }
+        starved = (starved || jammed) && answersIn(JAM_NANOS) < SMALLEST;
+        nanosPerAnswer = floods || jammed || starved ? nanosEach : 0;
     }
 
     private void noteCycle(long nowNanos) {
