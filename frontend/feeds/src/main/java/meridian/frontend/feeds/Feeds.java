@@ -12,6 +12,7 @@ import meridian.frontend.common.FrontEnd;
 import meridian.frontend.common.SoupConnection;
 import meridian.frontend.feeds.snapshot.BookCopies;
 import meridian.frontend.feeds.snapshot.Snapshots;
+import meridian.platform.Miniature;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
@@ -35,6 +36,8 @@ public final class Feeds extends FrontEnd {
     /** For snapshots that slow readers hold, and as much again for the feeds of readers that are behind. */
     private static final long THREADS_SHARE_BYTES = Runtime.getRuntime().maxMemory() / (4 * MOST_THREADS_BY_DEFAULT);
 
+    private static final long RESERVE_BYTES = Miniature.ON ? 2 << 10 : THREADS_SHARE_BYTES;
+
     /**
      * A write to a socket costs about 8 µs however little it carries. So the more subscribers had news, the longer the next is
      * gathered, and writes take about a fifth of the thread.
@@ -47,7 +50,7 @@ public final class Feeds extends FrontEnd {
     private final BookCopies copies;
     private final Snapshots snapshots;
     private final Conflation conflation;
-    private Books books = new Books(THREADS_SHARE_BYTES);
+    private Books books = new Books(RESERVE_BYTES);
     private long publishAtNanos;
 
     public Feeds(ClientPort port, Network network) {
@@ -120,7 +123,7 @@ public final class Feeds extends FrontEnd {
 
     @Override
     protected void onGap() {
-        books = new Books(THREADS_SHARE_BYTES);
+        books = new Books(RESERVE_BYTES);
         copies.clear();
         snapshots.clear();
         conflation.clear();

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The leader's disk has damaged an entry that it no longer has in memory, and a follower that was away needs it. */
 class DamagedEntryTest {
-    private static final int MISSED_ENTRIES = 300;
+    private static final long MISSED_ENTRIES = 300;
 
     /** With 0 the damage is in the follower's last entry, from which the leader reads the stamp of its probe. */
     @ParameterizedTest
