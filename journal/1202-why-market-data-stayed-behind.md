@@ -28,12 +28,19 @@ Cycles of 30 ms then read 17 MB a second, of a feed several times that. So the w
 | A thread that only reads, and hands the feed to the others | It would save each thread its own copy, but every book's state would cross threads. Not built |
 | **Fewer turns when a cycle has taken in much** | Chosen (`CyclePace`). Conflated subscribers then get their levels less often, and nothing piles up |
 
-A front end that is sized for more than the default 10,000 connections also gets a thread for each 5,000, up to four.
+These runs of `screens.toml` alternated between 259cbe535 and a43797104, which also has the change of the next section.
 
-| `screens.toml`, one run each | p50, ms | p99, ms | Withheld, s |
-|---|---|---|---|
-| Before | 16,187 | 24,773 | 81 |
-| After | 12 | 121 | 12 |
+| Pair | p99 before, ms | p99 after, ms | Subscribers' delays over 2 s, before and after | Withheld, s |
+|---|---|---|---|---|
+| A first trial, on drafts of both | 24,773 | 121 | 2,447; 0 | 81; 12 |
+| 1 | 22,675 | 151 | 2,299; 0 | 31; 19 |
+| 2 | 506 | 102 | 2; 0 | 3; 2 |
+| 3 | 586 | 57 | 0; 0 | 1; 1 |
+
+So the old front end collapsed only when it was short of processor time, and the host withheld less from the new one in those pairs. It asked replicas for only 0.1 million messages, so the gain here is that of the turns.
+
+**More threads were our wrong guess.** We also gave a front end that is sized for a crowd up to four, and credited the first trial partly to that. The rule had never applied, since this venue has three front ends of the default size.
+Set by hand, four threads gave the old front end a p99 of 227 ms, and raised the orders' own from 42 to 76 ms, in one run. We took the rule out.
 
 ## Readers that fall behind together
 

@@ -27,7 +27,7 @@ A stock engine gets no reports while every front end is over 2 s behind, where i
 
 ## Still open
 
-Nothing here makes a node faster, and `target.toml` has not been run again. A reader that measures nothing cannot be told of its own slow link.
+Two causes of lags of tens of seconds [are mended](../1202-why-market-data-stayed-behind.md): a crowd of subscribers starved a front end's own feed, and the benchmark read too many subscribers on one thread. A node that is short of processors is still late. A reader that measures nothing cannot be told of its own slow link.
 A stock FIX engine is not told while no front end reaches a replica or a leader. Only its heartbeats stop, as when the venue has stopped, and [F10](F10-subscribers-were-sent-away-with-nowhere-to-go.md) decided that it stays then.
 `LateReadersTest.andIfNoFrontEndReachesAnything` is expected to fail.
 

@@ -30,9 +30,6 @@ public final class Feeds extends FrontEnd {
     /** In a crash, one thread is nearly full with 1,700 subscribers (journal/521). */
     private static final int PROCESSORS_FOR_TWO_THREADS = 4;
 
-    /** A conflated subscriber costs ten writes a second, so these take about half of a thread. */
-    private static final int CONNECTIONS_PER_THREAD = 5_000;
-
     /** For snapshots that slow readers hold, and as much again for the feeds of readers that are behind. */
     private static final long THREADS_SHARE_BYTES = Runtime.getRuntime().maxMemory() / (4 * MOST_THREADS_BY_DEFAULT);
 
@@ -73,12 +70,7 @@ public final class Feeds extends FrontEnd {
         if (threads == 0) {
             int processors = Runtime.getRuntime().availableProcessors();
             int least = processors >= PROCESSORS_FOR_TWO_THREADS && hasItsOwnMachine(node) ? 2 : 1;
-            long connections = node.cluster().get(Setting.FEEDS_CONNECTIONS);
-            long forCrowd = connections > Setting.FEEDS_CONNECTIONS.defaultValue()
-                    ? Math.min((connections - 1) / CONNECTIONS_PER_THREAD + 1, processors / 2)
-                    : 0;
-            long wanted = Math.max(processors / PROCESSORS_PER_THREAD, forCrowd);
-            threads = Math.max(least, Math.min(wanted, MOST_THREADS_BY_DEFAULT));
+            threads = Math.max(least, Math.min(processors / PROCESSORS_PER_THREAD, MOST_THREADS_BY_DEFAULT));
         }
         for (int thread = 1; thread <= threads; thread++) {
             Network network = node.newNetwork();
