@@ -16,7 +16,7 @@ The server took the number above the highest that the venue had, and nothing tha
 
 After a timeline that follows a loss, a new sign-up gets 410 until the caller has named the highest number that it was ever given. The server opens an empty account above that, with a key that marks the loss as answered, so it still stores nothing.
 
-Skipping a fixed range would have needed no step, but nothing bounds how many sign-ups a restore loses. Numbers drawn from a hash would only have made it rarer. The first fix waited for `confirm-access`, which missed promotions, and could be given without the number.
+Skipping a fixed range would have needed no step, but nothing bounds how many sign-ups a restore loses. Numbers drawn from a hash would only have made it rarer. The first fix waited for `confirm-access`, which missed promotions (TU3), and could be given without the number.
 
 ## Test
 

@@ -13,6 +13,7 @@ import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
 import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.WithdrawEncoder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -235,6 +236,35 @@ class TransfersTest {
         deposit(50, 0, "+4711-4700");
         deposit(50, 0, "11");
         alice.has(DOLLARS, 1_100, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "hold:payout-77, payout-77",
+        "payout-77, hold:payout-77",
+        "hold:payout-77, PAYOUT 77",
+        "PAYOUT 77, hold:payout-77",
+        "hold:0077, 77",
+        "hold:2027-01-08, 46395",
+        "hold:payout-77, hold:Payout77"
+    })
+    void aWithdrawalThatIsHeldIsTheSameAsOneUnderItsBareReferenceHoweverThatIsRetyped(String first, String second) {
+        withdraw(50, first);
+        withdraw(50, second);
+        alice.has(DOLLARS, 950, 0);
+
+        withdraw(50, "hold:payout-78");
+        alice.has(DOLLARS, 900, 0);
+    }
+
+    private void withdraw(long amount, String text) {
+        send.write(new WithdrawEncoder()::wrapAndApplyHeader)
+                .accountId(alice.account())
+                .assetId((short) DOLLARS)
+                .amount(amount)
+                .putReferenceText(
+                        Arrays.copyOf(text.getBytes(StandardCharsets.UTF_8), WithdrawEncoder.referenceTextLength()), 0);
+        send.request(Sender.OPERATOR);
     }
 
     private void deposit(long amount, long reference, String text) {

@@ -127,11 +127,12 @@ public final class Treasury {
     }
 
     /** The back office debits a withdrawal that it holds under a reference of its own, and the same one must not be debited by hand too. */
-    private boolean hasWithdrawnTwin(String written) {
-        String twin = written.startsWith(ReferenceText.HOLD)
-                ? written.substring(ReferenceText.HOLD.length())
-                : ReferenceText.HOLD + written;
-        Transfers.Entry earlier = state.transfers.find(ReferenceText.number(twin));
+    private static String twinOf(String text) {
+        return text.startsWith(ReferenceText.HOLD) ? text.substring(ReferenceText.HOLD.length()) : ReferenceText.HOLD + text;
+    }
+
+    private boolean isWithdrawn(String text) {
+        Transfers.Entry earlier = state.transfers.find(ReferenceText.number(text));
         return earlier != null && earlier.transfer().kind() == TransferKind.Withdrawal;
     }
 
@@ -147,12 +148,19 @@ public final class Treasury {
         if (earlier != null) {
             return whyUsed(earlier.transfer(), transfer);
         }
-        String written = hasText ? text : Long.toString(number);
-        if (transfer.kind() == TransferKind.Withdrawal && state.version.active() >= 6 && hasWithdrawnTwin(written)) {
+        String given = hasText ? text : Long.toString(number);
+        boolean hasTwin = transfer.kind() == TransferKind.Withdrawal && state.version.active() >= 6;
+        if (hasTwin && isWithdrawn(twinOf(given))) {
             return RejectReason.ReferenceConflict;
         }
-        List<String> days = state.version.active() >= 5 ? SpreadsheetDays.of(text, state.venue.nowNanos()) : List.of();
-        similarReference = findSimilar(transfer, written);
+        // What somebody retypes is the reference that the back office was given.
+        boolean isHold = hasTwin && given.startsWith(ReferenceText.HOLD) && ReferenceText.flaw(twinOf(given)) == null;
+        String written = isHold ? twinOf(given) : given;
+        List<String> days = hasText && state.version.active() >= 5 ? SpreadsheetDays.of(written, state.venue.nowNanos()) : List.of();
+        similarReference = findSimilar(transfer, given);
+        if (similarReference == 0 && isHold) {
+            similarReference = findSimilar(transfer, written);
+        }
         for (int index = 0; index < days.size() && similarReference == 0; index++) {
             similarReference = findOfDay(transfer, days.get(index));
         }
@@ -170,7 +178,7 @@ public final class Treasury {
         state.transfers.remember(
                 reference, new Transfers.Entry(transfer, sender, state.venue.sequence(), state.venue.nowNanos()));
         if (hasText) {
-            state.similarTransfers.remember(transfer, text, reference);
+            state.similarTransfers.remember(transfer, written, reference);
         }
         if (isCutNew) {
             state.similarTransfers.remember(transfer, cut, reference);

@@ -74,8 +74,8 @@ final class Custody {
                 text = DATES.get((int) ((reference / 4 + count) % DATES.size()))
                         .replace("#", Long.toString(reference / 4 % 33));
             }
-            if (world.newestVersion() >= 6 && reference % 4 == 1 && count % 2 == 0) {
-                text = "hold:" + reference;
+            if (world.newestVersion() >= 6 && reference % 4 <= 1 && count % 2 == 0) {
+                text = "hold:" + (text.isEmpty() ? Long.toString(reference) : text);
             }
             send(
                     slip(kind),

@@ -126,11 +126,21 @@ final class Transfers {
             require(twin == null || twin.template != WithdrawDecoder.TEMPLATE_ID, RejectReason.ReferenceConflict);
         }
         checkNotSimilar(reference.skeleton(), contents);
-        for (String day : Days.of(reference, venue)) {
+        Reference likeness = likeness(reference, contents);
+        checkNotSimilar(likeness.skeleton(), contents);
+        for (String day : Days.of(likeness, venue)) {
             venue.count(Case.REFERENCE_READ_AS_A_DATE);
             checkNotSimilar(day, contents);
         }
-        venue.memory.check(counts -> count(counts, reference, contents));
+        venue.memory.check(counts -> count(counts, likeness, contents));
+    }
+
+    /** The reference whose skeleton, cut form and days count. */
+    private Reference likeness(Reference reference, Contents contents) {
+        boolean isHold = venue.version >= 6
+                && contents.template == WithdrawDecoder.TEMPLATE_ID
+                && reference.text().startsWith("hold:");
+        return isHold && reference.twin().isValid() ? reference.twin() : reference;
     }
 
     private void checkNotSimilar(String skeleton, Contents contents) {
@@ -144,17 +154,18 @@ final class Transfers {
         }
     }
 
-    private void remember(Reference reference, Contents contents) {
-        contentsByReference.put(reference.number(), contents);
+    private void remember(Reference given, Contents contents) {
+        long number = given.number();
+        contentsByReference.put(number, contents);
+        Reference reference = likeness(given, contents);
         if (reference.hasText()) {
             venue.count(Case.TRANSFER_WITH_TEXT);
-            referencesByAppearance.put(new Appearance(contents, reference.skeleton()), reference.number());
+            referencesByAppearance.put(new Appearance(contents, reference.skeleton()), number);
         }
         venue.memory.apply(counts -> count(counts, reference, contents));
-        Days.of(reference, venue)
-                .forEach(day -> referencesByAppearance.put(new Appearance(contents, day), reference.number()));
+        Days.of(reference, venue).forEach(day -> referencesByAppearance.put(new Appearance(contents, day), number));
         if (reference.cutSkeleton() != null) {
-            referencesByAppearance.putIfAbsent(new Appearance(contents, reference.cutSkeleton()), reference.number());
+            referencesByAppearance.putIfAbsent(new Appearance(contents, reference.cutSkeleton()), number);
         }
     }
 
