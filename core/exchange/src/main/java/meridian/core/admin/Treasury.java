@@ -128,7 +128,9 @@ public final class Treasury {
 
     /** The back office debits a withdrawal that it holds under a reference of its own, and the same one must not be debited by hand too. */
     private static String twinOf(String text) {
-        return text.startsWith(ReferenceText.HOLD) ? text.substring(ReferenceText.HOLD.length()) : ReferenceText.HOLD + text;
+        return text.startsWith(ReferenceText.HOLD)
+                ? text.substring(ReferenceText.HOLD.length())
+                : ReferenceText.HOLD + text;
     }
 
     private boolean isWithdrawn(String text) {
@@ -156,7 +158,9 @@ public final class Treasury {
         // What somebody retypes is the reference that the back office was given.
         boolean isHold = hasTwin && given.startsWith(ReferenceText.HOLD) && ReferenceText.flaw(twinOf(given)) == null;
         String written = isHold ? twinOf(given) : given;
-        List<String> days = hasText && state.version.active() >= 5 ? SpreadsheetDays.of(written, state.venue.nowNanos()) : List.of();
+        List<String> days = hasText && state.version.active() >= 5
+                ? SpreadsheetDays.of(written, state.venue.nowNanos())
+                : List.of();
         similarReference = findSimilar(transfer, given);
         if (similarReference == 0 && isHold) {
             similarReference = findSimilar(transfer, written);

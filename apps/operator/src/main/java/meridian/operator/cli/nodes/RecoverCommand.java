@@ -3,6 +3,7 @@ package meridian.operator.cli.nodes;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +31,9 @@ import picocli.CommandLine.Option;
         })
 public final class RecoverCommand extends ClusterCommand {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    /** What a silent node holds is given up, so one that is merely slow must not pass for it. */
+    private static final Duration SILENCE = Duration.ofSeconds(15);
 
     /** Sequencers that have all that they need elect a leader in less. */
     private static final Duration SETTLING = Duration.ofSeconds(5);
@@ -72,7 +76,7 @@ public final class RecoverCommand extends ClusterCommand {
     }
 
     private Optional<String> whyNoPlanYet() {
-        List<NodeStatus> nodes = cluster.statuses(cluster.config().nodes());
+        List<NodeStatus> nodes = cluster.statuses(cluster.config().nodes(), SILENCE);
         List<NodeStatus> sequencers = nodes.stream()
                 .filter(node -> node.node().has(NodeRole.SEQUENCER))
                 .toList();
@@ -131,12 +135,13 @@ public final class RecoverCommand extends ClusterCommand {
         return !told.isEmpty();
     }
 
-    /** A leader may have been elected meanwhile, and have ended its wait. */
+    /** A leader may have been elected meanwhile, and have ended its wait. Or the sequencer is still asking the relays. */
     private void override(NodeStatus waiting, Map<String, Object> parameters) {
         try {
             cluster.action(waiting.node(), "override", parameters);
         } catch (OperatorException refusal) {
-            if (Planner.waitsForHelp(cluster.status(waiting.node()))) {
+            boolean isTooEarly = refusal.getMessage().toLowerCase(Locale.ROOT).contains("give the command again");
+            if (!isTooEarly && Planner.waitsForHelp(cluster.status(waiting.node()))) {
                 throw refusal;
             }
         }
