@@ -469,6 +469,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1201](1201-promises-in-their-released-words.md) Promises in their released words
 - [1202](1202-why-market-data-stayed-behind.md) Why market data stayed behind
 - [1203](1203-one-command-to-recover.md) One command to recover
+- [1204](1204-depth-and-trades-over-websockets.md) Depth and trades over WebSockets
 - [1280](1280-where-the-targets-time-goes.md) Where the target's time goes
 - [1340](1340-tests-that-failed-by-chance.md) Tests that failed by chance
 - [1240](1240-a-backstop.md) A backstop between the book and deleveraging

@@ -104,6 +104,9 @@ with Venue(max(clients for _, clients, *_ in SCENES), tls=True) as venue:
         elif mode == "private":
             loads = connect(venue, mode, [WEB], subject, clients, topics=",".join(f'"{each}"' for each in OPTIONS.get("topics", "order,execution").split(",")))
             senders = [Load(venue, "binary", venue.ports["orders"], links=clients // LOADS, first=n * (clients // LOADS), tagged=1, tls=1) for n in range(LOADS)]
+        elif mode == "public":
+            loads = connect(venue, mode, [WEB], subject, clients, books=400, each=OPTIONS.get("each", 10))
+            senders = [Load(venue, "binary", venue.ports["orders"], links=12, first=n * 12, window=256, tls=1) for n in range(LOADS)]
         else:
             senders = loads = connect(venue, mode, [WEB], subject, clients, window=1)
         run(venue, mode, subject, loads, senders, rates)
