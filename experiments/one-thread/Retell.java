@@ -41,6 +41,7 @@ public final class Retell {
     private final boolean isFix;
     private OutputStream out;
     private boolean rejected;
+    private long requests;
 
     private Retell(boolean isFix) {
         this.isFix = isFix;
@@ -56,11 +57,12 @@ public final class Retell {
             try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(to.resolve(file.getFileName())), 1 << 20)) {
                 retell.out = out;
                 for (int at = 0; at < in.capacity() && left > 0; at += 16 + in.getShort(at + 12), left -= step) {
+                    retell.requests += in.getShort(at + 14) == RecordKind.REQUEST.ordinal() ? step : 0;
                     retell.retell(in.getLong(at), RecordKind.values()[in.getShort(at + 14)], in.getInt(at + 8), in, at + 16, in.getShort(at + 12));
                 }
             }
         }
-        System.out.println(retell.rejections + ", " + retell.core.openOrders() + " open orders");
+        System.out.println("requests=" + retell.requests + ", " + retell.rejections + ", " + retell.core.openOrders() + " open orders");
     }
 
     private void retell(long time, RecordKind kind, int writer, DirectBuffer in, int at, int length) throws IOException {

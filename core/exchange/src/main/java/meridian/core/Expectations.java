@@ -6,16 +6,19 @@ import meridian.core.wire.OrderRequest;
 import meridian.core.wire.ReplaceRequest;
 import meridian.core.wire.Request;
 import meridian.protocol.Envelope;
+import meridian.protocol.Quotes;
 import meridian.protocol.sbe.CancelAccountOrderDecoder;
 import meridian.protocol.sbe.CancelOrderDecoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.LiquidateDecoder;
+import meridian.protocol.sbe.MassQuoteDecoder;
 import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.protocol.sbe.OnceDecoder;
 import meridian.protocol.sbe.ReplaceAccountOrderDecoder;
 import meridian.protocol.sbe.ReplaceOrderDecoder;
 import meridian.protocol.sbe.ReplaceStopDecoder;
+import meridian.protocol.sbe.Side;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -34,6 +37,7 @@ final class Expectations {
     private final CancelRequest cancel;
     private final ReplaceRequest replace;
     private final LiquidateDecoder proposal = new LiquidateDecoder();
+    private final MassQuoteDecoder quote = new MassQuoteDecoder();
     private final OnceDecoder once = new OnceDecoder();
     private final CancelAccountOrderDecoder cancelAny = new CancelAccountOrderDecoder();
     private final ReplaceAccountOrderDecoder replaceAny = new ReplaceAccountOrderDecoder();
@@ -75,6 +79,7 @@ final class Expectations {
                 addNamedByTag(session, start + Envelope.ONCE_CARGO_OFFSET);
             }
             case FixRequestDecoder.TEMPLATE_ID -> addFix(session, start);
+            case MassQuoteDecoder.TEMPLATE_ID -> addQuotes(session, start);
             default -> addNamedByTag(session, start);
         }
     }
@@ -83,6 +88,22 @@ final class Expectations {
         order.moveTo(start);
         prefetch.expectOrder(
                 session, order.clientOrderId(), order.instrumentId(), order.side(), order.price(), order.quantity());
+    }
+
+    private void addQuotes(int session, int start) {
+        quote.wrap(buffer, start + BLOCK, 0, SCHEMA);
+        int book = quote.instrumentId();
+        int bids = quote.bids();
+        int entries = prefetch.expectMassQuote(session, book) ? Math.min(Quotes.MAX_ENTRIES, bids + quote.asks()) : 0;
+        for (int entry = 0; entry < entries; entry++) {
+            prefetch.expectOrder(
+                    session,
+                    Quotes.orderRef(quote.clientOrderId(), entry + 1),
+                    book,
+                    entry < bids ? Side.Buy : Side.Sell,
+                    quote.entries(2 * entry),
+                    0);
+        }
     }
 
     /** For the requests that may have a tag. */

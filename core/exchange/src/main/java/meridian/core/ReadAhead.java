@@ -17,7 +17,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * It is optional and changes no result. Call {@link #flush} when there are no more records to hand.
  */
 public final class ReadAhead implements RecordHandler {
-    private static final int RECORDS = 64;
+    private static final int RECORDS = Prefetch.RECORDS;
     private static final int SLOT_BYTES = Request.MAX_LENGTH;
     /** Enough for any order or mass quote. Such a record takes several slots. */
     private static final int LONGEST_HELD = 8 * SLOT_BYTES;

@@ -4,6 +4,7 @@ import static meridian.core.store.Table.NONE;
 
 import meridian.core.store.Numbers;
 import meridian.core.store.WantedLines;
+import meridian.protocol.Quotes;
 import meridian.protocol.sbe.Side;
 
 /**
@@ -15,8 +16,11 @@ import meridian.protocol.sbe.Side;
  * in tight loops. The end of a chain is postponed, to fill the many narrow steps that a sweep takes. It trusts nothing that it reads and checks nothing, since a wrong guess costs only time.
  */
 public final class Prefetch {
-    /** The most that may be expected at once. */
-    private static final int REQUESTS = 128;
+    /** The most records that may be expected at once. */
+    public static final int RECORDS = 64;
+
+    /** Each entry of a mass quote counts as one. */
+    private static final int REQUESTS = 6 * RECORDS;
 
     /** The most resting orders that are fetched, for each request on average. */
     private static final int ORDERS = 3;
@@ -44,6 +48,7 @@ public final class Prefetch {
     private final TagsPrefetch tags;
     private final EndingsPrefetch endings;
     private final NoncesPrefetch nonces;
+    private final QuotesPrefetch quotes;
     private final Tags tagRows;
 
     // For each request, in the order of its place among the owners. A cancel and a market order have the price 0.
@@ -78,14 +83,15 @@ public final class Prefetch {
         owners = new OwnersPrefetch(state, MOST_ORDERS);
         rings = new OwnersPrefetch(state, REQUESTS + MOST_ORDERS);
         holdings = new HoldingsPrefetch(state, REQUESTS + MOST_ORDERS);
-        valued = new AccountsPrefetch(state, 2 * REQUESTS);
+        valued = new AccountsPrefetch(state, 2 * RECORDS);
         sweeps = new SweepPrefetch(state, REQUESTS, MOST_ORDERS);
-        liquidations = new LiquidationsPrefetch(state, valued, sweeps, REQUESTS);
+        liquidations = new LiquidationsPrefetch(state, valued, sweeps, RECORDS);
         resting = new LevelsPrefetch(state, REQUESTS);
         moving = new LevelsPrefetch(state, REQUESTS);
-        tags = new TagsPrefetch(state, REQUESTS);
+        tags = new TagsPrefetch(state, RECORDS);
         endings = new EndingsPrefetch(state, REQUESTS + MOST_ORDERS);
-        nonces = new NoncesPrefetch(state, REQUESTS);
+        nonces = new NoncesPrefetch(state, RECORDS);
+        quotes = new QuotesPrefetch(state, RECORDS);
         tagRows = state.tags;
     }
 
@@ -118,6 +124,13 @@ public final class Prefetch {
         expectChange(session, 0, price);
     }
 
+    /** Returns whether there is room to expect each of its entries as an order. */
+    public boolean expectMassQuote(int session, int instrument) {
+        sessions.want(session);
+        quotes.expect(session, instrument);
+        return owners.size() + Quotes.MAX_ENTRIES + RECORDS <= REQUESTS;
+    }
+
     public void expectNonce(int session, long nonce) {
         nonces.expect(session, nonce);
     }
@@ -142,7 +155,7 @@ public final class Prefetch {
         nonces.findOldest();
         wanted.fetch();
         if (owners.size() > 1 || liquidations.size() > 0) {
-            mostMet = ORDERS * (owners.size() + liquidations.size());
+            mostMet = Math.min(MOST_ORDERS, ORDERS * (owners.size() + liquidations.size()));
             owners.findAccounts();
             liquidations.findAccounts();
             nonces.step();
@@ -177,6 +190,7 @@ public final class Prefetch {
         }
         owners.clear();
         tags.clear();
+        quotes.clear();
         nonces.clear();
         placing.clear();
         changing.clear();
@@ -246,6 +260,7 @@ public final class Prefetch {
         resting.step();
         moving.step();
         tags.step();
+        quotes.step();
         nonces.step();
         wanted.fetchUrgent();
     }
@@ -261,7 +276,7 @@ public final class Prefetch {
 
     private void finishSweeps() {
         wanted.fetchUrgent();
-        while (sweeps.isGoing()) {
+        while (sweeps.isGoing() || quotes.isGoing()) {
             step();
         }
         sweeps.clear();
