@@ -6,6 +6,7 @@
    Which steps take a typical order's time, which take that of the slowest, and which thread has no room? Where does the ramp saturate? Is release 0.5.0 any different on the same machines?
 2. The publishers fell behind because nobody waits for them. Can the witnesses publish, now that a link costs them less, so that admission waits for the feeds too? Their machines' links are the doubt.
    Deciding threads waited for a processor for up to a seventh of the time, on machines that were half idle. Does a priority end that, or a processor of their own? And do replicas still stop to collect what copying a snapshot leaves?
+3. With the backstop, the new rule of admission and the cheaper core, does the target meet its marks on machines that were timed first, as in 680? Is 0.5.0 any different there? Where does the ramp saturate, and what does TLS cost?
 
 ## 1. At a54928fff
 
