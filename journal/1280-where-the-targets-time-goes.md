@@ -107,3 +107,42 @@ Three quarters of the proposals were copies or out of date. Each risk replica pr
 | The quicker | 0.024 | 0.022 | 0.042 |
 
 What matters is the host. Machines of one kind took from 1.03 to 1.55 µs for the same records.
+
+## 3. With the backstop and the new admission
+
+The layout was that of the second question. We started 96 machines, timed each for 12 s, and gave back the 17 slowest. All were Zen 3. [performance.md](../docs/performance.md#the-target) has every run, and **all failed.**
+This table is of the fall of the first, at 20890e254.
+
+| | Offered a second | Executed | p50, ms | p99 | The limit, and how it was counted |
+|---|---|---|---|---|---|
+| The fall | 600,000 | 355,000 | 147 | 1,044 | 405,000: a witness's deciding thread ran for 0.88 of the time, at 2.1 µs a record. With no proposals and the 1.3 µs of the quickest replica's best seconds, it would be 770,000 |
+
+| Step | Kind | Typical, ms | Slowest 1% |
+|---|---|---|---|
+| The load's own lateness | Waiting for a processor | 2.5 | 248 |
+| *To the desk* | Sending | 7.0 | 133 |
+| Admission | Waiting for the window | 51 | **829** |
+| *To the leader* | Sending | 3.4 | 20 |
+| Into an entry, *to a follower*, onto two disks and numbered | 1.0 waiting, 1.4 sending, 0.7 disk and 1.1 waiting | 4.1 | 4.4 |
+| *To two witnesses' relays* | Sending | 4.6 | 4.9 |
+| Until two have decided | Waiting for the records before | **130** | 132 |
+| Hashing | Computing | 1.6 | 1.5 |
+| The gateway role | Computing, and waiting for the certifier while far ahead of it | 14.5 | 13 |
+| *To the desk, from two* | Sending | 2.8 | 39 |
+| The desk's writes | Computing | 3.5 | 31 |
+| *To the client* | Sending | 6.5 | 151 |
+| **All** | | **231** | **1,606** |
+
+Four fifths of a typical order's time is waiting for the deciding thread, at the desk or in the stream. Of the slowest, two thirds waited longest at their desk, and nearly all the rest on a load's machine or its link, in the first seven seconds.
+The witnesses' deciding threads ran for 0.88 and waited for a processor for 0.06, and their hosts withheld 1.4 of their 8 processors. No other thread that an order waits for ran for over 0.52. Timing the machines first did not help: the host that withheld least in the timing withheld up to four processors in the run.
+
+**Proposals are now a third of the records in the worst ten seconds.** Each risk replica made 730,000 in the fall, against 260,000 for 0.5.0 on the same machines.
+
+**After the first pair of runs we took the difference for a regression,** 355,000 against 448,000. The second pair was 394,000 against 374,000. Two pairs cannot tell.
+
+## What stands in the way
+
+1. **The deciding thread,** which needs 2.1 µs for a record of the fall on Zen 3 and 1.2 to 2.8 on Zen 5, where 600,000 requests a second leave it 1.4. The profile is flat: reading ahead is a quarter, and no method of the rules has 4%. Only [several threads](950-rules-for-a-core-in-lanes.md) can give that much.
+2. **Three copies of every proposal.**
+3. **The hosts.** Any replica or front end that loses two processors falls seconds behind, and each run had several.
+4. **The links,** for the 25 ms. With room to spare, p99 was 72 ms where a bare echo's was 26.
