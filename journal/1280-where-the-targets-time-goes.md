@@ -134,9 +134,9 @@ This table is of the fall of the first, at 20890e254.
 | **All** | | **231** | **1,606** |
 
 Four fifths of a typical order's time is waiting for the deciding thread, at the desk or in the stream. Of the slowest, two thirds waited longest at their desk, and nearly all the rest on a load's machine or its link, in the first seven seconds.
-The witnesses' deciding threads ran for 0.88 and waited for a processor for 0.06, and their hosts withheld 1.4 of their 8 processors. No other thread that an order waits for ran for over 0.52. Timing the machines first did not help: the host that withheld least in the timing withheld up to four processors in the run.
+The witnesses' deciding threads ran for 0.88 and waited for a processor for 0.06, and their hosts withheld 1.4 of their 8 processors. No other thread that an order waits for ran for over 0.52. Timing the machines first did not help: a witness's host that withheld next to nothing in the timing withheld up to four processors in the run.
 
-**Proposals are now a third of the records in the worst ten seconds.** Each risk replica made 730,000 in the fall, against 260,000 for 0.5.0 on the same machines.
+**Proposals are now a third of the records in the worst ten seconds.** The three risk replicas made 2.1 million in the fall, against 0.7 million for 0.5.0 on the same machines. At 2499ed7a4, where a takeover restores the initial margin, they made 1.3 million.
 
 **After the first pair of runs we took the difference for a regression,** 355,000 against 448,000. The second pair was 394,000 against 374,000. Two pairs cannot tell.
 
