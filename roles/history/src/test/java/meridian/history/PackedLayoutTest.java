@@ -32,6 +32,9 @@ import org.junit.jupiter.api.Test;
 
 /** Whatever is done to a packed database, its readers find what they would find in plain tables. */
 class PackedLayoutTest extends PackedScene {
+    /** A generated account may have ten thousand orders. */
+    private static final int MOST_PAGES = 8;
+
     private static final AccountHistory.Books BOOKS = new AccountHistory.Books(
             IntStream.rangeClosed(1, Core.MAX_INSTRUMENT_ID).boxed().collect(Collectors.toSet()));
 
@@ -223,7 +226,8 @@ class PackedLayoutTest extends PackedScene {
                 AccountHistory history = new AccountHistory(sql, Integer.parseInt(account));
                 for (boolean plainToo : List.of(true, false)) {
                     var endings = new AccountHistory.Endings(true, true, plainToo, true);
-                    for (Optional<Page> page = Optional.of(new Page(0, Long.MAX_VALUE, 0, 30)); page.isPresent(); ) {
+                    Optional<Page> page = Optional.of(new Page(0, Long.MAX_VALUE, 0, 30));
+                    for (int pages = 0; pages < MOST_PAGES && page.isPresent(); pages++) {
                         List<OrderState> orders = history.endedOrders(BOOKS, endings, page.get());
                         for (OrderState order : orders) {
                             answers.add(List.of(

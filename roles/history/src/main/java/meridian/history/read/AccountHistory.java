@@ -101,16 +101,18 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
     public List<OrderState> endedOrders(Books books, Endings wanted, Page page) throws SQLException {
         long startNanos = System.nanoTime();
         OrderSearch search = search();
+        // The inner limit has the endings sorted first, so that only those up to a full page are looked up.
         String ended = """
                 select * from (
                     select time_nanos, account_id, session_id, order_ref from fills
                     where ? and account_id = ? and time_nanos between ? and ? and open_quantity = 0 and %1$s
                     union all
-                    select time_nanos, account_id, session_id, order_ref from %2$s and ?) as e
+                    select time_nanos, account_id, session_id, order_ref from %2$s and ?
+                    order by 1 desc, 3 desc, 4 desc limit 9223372036854775807) as e
                 where (
                     select count(*) from %3$s and %1$s and time_nanos between ? and ?
                         and case when trigger_kind is null then ? else ? or (? and (select count(*) from %4$s) > 0) end) > 0
-                order by 1 desc, 3 desc, 4 desc""".formatted(
+                order by 1 desc, 3 desc, 4 desc limit ?""".formatted(
                 books.condition(), search.cancels(), search.event("Accepted", "e"), search.event("Triggered", "e"));
         List<OrderState.Id> ids = inSlices(page, "fills where open_quantity = 0 and", (from, through) -> {
             List<Object> values = new ArrayList<>(List.of(wanted.filled(), accountId, from, through));
@@ -121,7 +123,8 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
                     wanted.placedThroughNanos(),
                     wanted.plain(),
                     wanted.stops(),
-                    wanted.plain()));
+                    wanted.plain(),
+                    page.skipped() + page.limit()));
             return sql.list(ended, AccountHistory::orderId, values.toArray());
         });
         List<OrderState> orders = new ArrayList<>();
