@@ -24,3 +24,6 @@ One PostgreSQL process did all the writing, because a batch's rows and the numbe
 
 The first version deleted a failed batch's rows in the transaction of the next. The new parts then waited for the keys of those rows, while that transaction waited for the parts. No row was ever wrong, but the history stood still for good.
 Our test passed, because its writer began with an empty batch, which cleaned up. The first run of [the drill](../experiments/history-writer/Kills.java) stalled at record 145,855. The deletion now commits by itself, and the test begins with the very rows that were left.
+
+With the same seed, the drill then passed. Two writers raced over 1.5 million records and through the change of layout, while a reader held 1,172 snapshots against sums made from the tape.
+It killed writers 21 times, of which 9 left parts behind, the whole server 15 times and one of its processes 4 times, and it ended 14 connections. No run has cut the power.
