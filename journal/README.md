@@ -477,6 +477,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1240](1240-a-backstop.md) A backstop between the book and deleveraging
 - [1241](1241-two-invariants-restored.md) Two invariants restored
 - [1242](1242-corrections-as-built.md) Reversals and busts as built
+- [1243](1243-two-stops-for-one-part.md) Two stops for one part of a position
+- [1244](1244-a-feed-in-two-programs.md) A price feed in two programs
 - [1281](1281-one-layout-for-all-links.md) The feed is laid out once for all links
 - [1282](1282-copying-a-snapshot-quietly.md) Copying a snapshot disturbs a witness less
 - [1320](1320-packing-the-history.md) Packing the history
@@ -551,6 +553,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [KN2, KN3](bugs/KN2-a-rejected-order-executed.md) An order that had been rejected executed when a copy of it came
 - [TG1](bugs/TG1-tags-stopped-the-venue.md) Tags stopped the venue after a few minutes
 - [TG2](bugs/TG2-a-repeated-move-paid-twice.md) `move-funds` paid twice when it was repeated
+- [PS1](bugs/PS1-a-part-was-closed-twice.md) A take-profit and a stop-loss for one part both closed it
 - [X36](bugs/X36-liquidation-waits-for-bids.md) Liquidation waits for bids
 - [X8](bugs/X8-a-finished-orders-web-id-can-change.md) On a nearly full venue, a restart can change a finished order's web ID
 - [KN4](bugs/KN4-a-fast-clock-let-late-fix-orders-execute.md) A fast clock let late FIX orders execute

@@ -60,6 +60,7 @@ import meridian.operator.cli.venue.IndexFeedCommand;
 import meridian.operator.cli.venue.ListingCommands;
 import meridian.operator.cli.venue.MarketCommands;
 import meridian.operator.cli.venue.MoneyCommands;
+import meridian.operator.cli.venue.PriceFeedCommand;
 import meridian.operator.cli.venue.RulesCommands;
 import meridian.operator.cli.venue.SetCapacityCommand;
 import meridian.operator.cli.venue.SetFeedsCommand;
@@ -132,6 +133,7 @@ public final class Commands {
                             BackstopCommands.Show.class,
                             BackstopCommands.Enrol.class,
                             BackstopCommands.SetFundCap.class,
+                            PriceFeedCommand.class,
                             IndexFeedCommand.class)),
             new Group(
                     "Upgrade",
