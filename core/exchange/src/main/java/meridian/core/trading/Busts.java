@@ -108,7 +108,7 @@ public final class Busts {
         return Math.max(position.buys() + Math.max(size, 0), position.sells() + Math.max(-size, 0));
     }
 
-    /** The pool must end not bankrupt, and no further below either margin than it was. More exposure needs all of the initial margin. */
+    /** The pool must end healthy, and no further below initial margin than it was. More exposure needs all of the initial margin. */
     private Repayment forMargin(Instrument perpetual, int id, long change, long money) {
         int pool = choices.poolOf(account.moveTo(id), perpetual.id());
         Totals now = pool == NONE ? new Totals() : margin.exact(id, pool);
@@ -123,8 +123,7 @@ public final class Busts {
                         - now.aboveInitial()
                 : MarginRates.moreInitial(perpetual, before, after, 0) - Math.max(0, now.aboveInitial());
         long moreMaintenance = MarginRates.maintenance(perpetual, after) - MarginRates.maintenance(perpetual, before);
-        long needed =
-                Math.max(-now.equity(), Math.max(forInitial, moreMaintenance - Math.max(0, now.aboveMaintenance())));
+        long needed = Math.max(forInitial, moreMaintenance - now.aboveMaintenance());
         long lack = Math.max(0, needed - gain);
         long topUp = pool == CROSS ? 0 : Math.min(lack, margin.available(account));
         return new Repayment(id, MARGIN_ASSET, lack - topUp, topUp);

@@ -28,7 +28,10 @@ final class Liquidator {
         while (!ledger.settled() && verdict.breach() == null) {
             endAuctions();
             refreshIndexes();
-            long before = outstanding();
+            List<Account> takers = ledger.accounts.stream()
+                    .filter(account -> account.maxNotional > 0 && account.now().healthy())
+                    .toList();
+            long before = outstanding(takers);
             for (Account account : from(first)) {
                 for (Book book : ledger.perpetuals()) {
                     if (!account.now().settled()
@@ -38,7 +41,7 @@ final class Liquidator {
                     }
                 }
             }
-            if (outstanding() >= before && !ledger.settled()) {
+            if (outstanding(takers) >= before && !ledger.settled()) {
                 Account left = ledger.accounts.stream()
                         .filter(account -> !account.now().settled())
                         .findFirst()
@@ -70,12 +73,12 @@ final class Liquidator {
         }
     }
 
-    /** Falls with every cancel, and with every fill of a liquidation: a maker's order counts for more than its position. What a healthy account of the backstop holds does not count. */
-    private long outstanding() {
+    /** Falls with every cancel, and with every fill of a liquidation: a maker's order counts for more than its position. What those who may take over hold does not count. */
+    private long outstanding(List<Account> takers) {
         long outstanding = 0;
         for (Account account : ledger.accounts) {
             for (Position position : account.positions) {
-                outstanding += account.maxNotional > 0 && account.now().healthy() ? 0 : Math.abs(position.size);
+                outstanding += takers.contains(account) ? 0 : Math.abs(position.size);
             }
             for (OpenOrder order : account.orders) {
                 outstanding += 2 * order.open();

@@ -7,7 +7,6 @@ import static meridian.reference.model.Rejection.require;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import meridian.protocol.sbe.BustTradeDecoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCause;
@@ -146,13 +145,7 @@ final class Corrections {
                         + position.listedInitialMargin(exposure);
         long excused = rises ? 0 : Math.max(0, pool.initial() - pool.equity());
         long maintenance = pool.maintenance() - position.maintenanceMargin() + position.maintenanceMargin(exposure);
-        long lack = LongStream.of(
-                        0,
-                        -equity,
-                        initial - equity - excused,
-                        Math.min(0, pool.equity() - pool.maintenance()) - (equity - maintenance))
-                .max()
-                .orElseThrow();
+        long lack = Math.max(0, Math.max(initial - excused, maintenance) - equity);
         long topUp = position.isIsolated() ? Math.min(lack, account.available()) : 0;
         return new Payment(account, MARGIN_ASSET, lack - topUp, topUp);
     }
