@@ -1,6 +1,6 @@
 # X36: Liquidation waits for bids
 
-Status: fixed.
+Status: fixed for a venue with a backstop, and open without one.
 
 Found by: the work that [journal 650](../650-liquidation-waits-for-bids.md) describes.
 
@@ -19,4 +19,4 @@ A position closes only if somebody takes it, so accounts still wait on a venue t
 
 ## Test
 
-`KeepingUpTest.evenAnAccountThatIsNotUrgentWaitsOnlyASecondForBids`, which was expected to fail and whose venue now has a cap, and `BackstopTest`.
+`KeepingUpTest.withABackstopItDoes` and `BackstopTest`. The same scene without a backstop is still expected to fail.

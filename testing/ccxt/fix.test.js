@@ -30,7 +30,8 @@ const TERMS = '55=BTC-USD|54=1|40=2|59=1|44=60000';
 let replaces = -1;
 // On a busy machine an order can miss its deadline.
 do await send('D', `11=name-${++replaces}|${TERMS}|38=0.1`, new RegExp(`\\|11=name-${replaces}\\|.*\\|150=(0|8.*DeadlinePassed)`));
-while (!heard.includes('|150=0|'));
+while (!heard.includes('|150=0|') && replaces < 2);
+assert.ok(heard.includes('|150=0|'), 'three orders in a row missed their deadline');
 const firstName = `name-${replaces}`;
 
 /** @returns {Promise<string>} the new name */

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The real liquidators keep up at the venue's stated size, so that moves which docs/solvency.md calls harmless cost the fund nothing. Books
@@ -142,9 +143,22 @@ class KeepingUpTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "X36: without a backstop, only below half of its margin is an account closed without bids",
+            withExceptions = AssertionError.class)
     void evenAnAccountThatIsNotUrgentWaitsOnlyASecondForBids() {
         list(1);
+        expectNoLongWaitForBids();
+    }
+
+    @Test
+    void withABackstopItDoes() {
+        list(1);
         send.setFundCap(venue.open(++accounts, 0) - 1, FUND / 10);
+        expectNoLongWaitForBids();
+    }
+
+    private void expectNoLongWaitForBids() {
         int account = leveragedLong(BOOK, 170_000, hedge) - 1;
         send.index(BOOK, MARK * 94 / 100);
 

@@ -102,6 +102,7 @@ final class ChaosPlan {
                 0,
                 0,
                 0,
+                0,
                 Protocols.NONE,
                 Marks.NONE,
                 phases,

@@ -71,6 +71,7 @@ final class LoadWarmUp {
             0,
             0,
             0,
+            0,
             Protocols.NONE,
             Marks.NONE,
             List.of(PHASE),

@@ -1,16 +1,12 @@
 package meridian.harness.traffic;
 
 import java.time.Duration;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import meridian.client.OperatorRequests;
-import meridian.client.RejectedException;
 import meridian.harness.workload.Workload;
 import meridian.protocol.Credential;
-import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
 
 /** Opens a {@link Market} on an empty venue, with the requests that any operator would send. */
@@ -29,9 +25,6 @@ public final class Opening {
 
     private static final long MONEY_SUPPLY = 800_000_000_000_000_000L;
     private static final long INSURANCE_FUND = 1_000_000_000L;
-
-    private static final int BACKSTOP_FIRMS = 16;
-    private static final Set<RejectReason> TOO_OLD = Set.of(RejectReason.UnknownRequest, RejectReason.FeatureNotActive);
 
     /** Accounts with money to spare stand behind their orders in any fall, so those trade and do not lapse. */
     private static final int FIRM_BPS = 9_000;
@@ -90,8 +83,8 @@ public final class Opening {
                     market.isLeveraged(accountId) ? 0 : FIRM_BPS,
                     market.placeInAccount(trader) >= MAX_LISTENING_SESSIONS);
         }
-        for (int maker = 1; maker <= Math.min(workload.makers(), BACKSTOP_FIRMS); maker++) {
-            enrol(maker);
+        for (int maker = 1; maker <= workload.backstopFirms(); maker++) {
+            expect(operator.setBackstop(maker, MONEY_SUPPLY));
         }
         for (int number = 0; number < offline.holders(); number++) {
             OfflinePositions.Holder holder = offline.holder(number);
@@ -108,17 +101,6 @@ public final class Opening {
         if (firstFailure.get() != null) {
             throw new IllegalStateException("the venue refused to open the market", firstFailure.get());
         }
-    }
-
-    /** A venue on an older cluster version goes without a backstop. */
-    private void enrol(int accountId) {
-        expect(operator.setBackstop(accountId, MONEY_SUPPLY).exceptionallyCompose(failure -> {
-            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-            return cause instanceof RejectedException refused
-                            && TOO_OLD.contains(refused.rejection().reason())
-                    ? CompletableFuture.completedFuture(null)
-                    : CompletableFuture.failedFuture(failure);
-        }));
     }
 
     /** Makers share half of all the money. */

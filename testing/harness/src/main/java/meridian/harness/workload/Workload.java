@@ -23,6 +23,7 @@ public record Workload(
         int offlinePositions,
         double leveragedShare,
         double tagShare,
+        int backstopFirms,
         Protocols protocols,
         @JsonProperty("pass") Marks marks,
         @JsonProperty("phase") List<Phase> phases,
@@ -31,6 +32,7 @@ public record Workload(
     private static final int MAX_INSTRUMENTS = 1_023;
     private static final int MAX_BOOK_LEVELS = 100_000;
     private static final int MAX_REPLICAS = 1_000;
+    private static final int MAX_BACKSTOP_FIRMS = 16;
 
     public Workload {
         require(name != null, "name is missing");
@@ -60,6 +62,9 @@ public record Workload(
                         + ": they need perpetuals, and pairs of accounts beyond those of the sessions");
         require(leveragedShare >= 0 && leveragedShare <= 1, "leveraged_share must be from 0 to 1");
         require(tagShare >= 0 && tagShare <= 1, "tag_share must be from 0 to 1");
+        require(
+                backstopFirms >= 0 && backstopFirms <= Math.min(makers, MAX_BACKSTOP_FIRMS),
+                "backstop_firms must be from 0 to " + MAX_BACKSTOP_FIRMS + ", and no more than makers");
         marks = marks == null ? Marks.NONE : marks;
         faults = faults == null ? List.of() : faults;
         protocols = protocols == null ? Protocols.NONE : protocols;
@@ -103,6 +108,7 @@ public record Workload(
                 ownPositions,
                 leveragedShare,
                 tagShare,
+                Math.min(backstopFirms, ownMakers),
                 Protocols.NONE,
                 marks,
                 ownPhases,
