@@ -138,7 +138,10 @@ The witnesses' deciding threads ran for 0.88 and waited for a processor for 0.06
 
 **Proposals are now a third of the records in the worst ten seconds.** The three risk replicas made 2.1 million in the fall, against 0.7 million for 0.5.0 on the same machines. At 2499ed7a4, where a takeover restores the initial margin, they made 1.3 million.
 
-**After the first pair of runs we took the difference for a regression,** 355,000 against 448,000. The second pair was 394,000 against 374,000. Two pairs cannot tell.
+**[Taking turns to propose](../experiments/proposers-in-turn) saved nothing in its one run:** 1.29 million proposals against 1.30. All three risk replicas were further behind for most of that fall than the 250 ms for which they wait for each other, so it was a poor test.
+That run was still draining nearly two minutes after its phases, and we gave the machines back without its figures or its check. The sitting cost 182 processor-hours.
+
+**After the first pair of runs we took the difference for a regression,** 355,000 against 448,000. The second pair was 394,000 against 374,000. Two pairs cannot tell. The rate without the zone also fell from run to run, from 468,000 to 287,000, and we did not find out whether the hosts or the builds did that.
 
 ## What stands in the way
 
