@@ -110,7 +110,7 @@ What matters is the host. Machines of one kind took from 1.03 to 1.55 µs for th
 
 ## 3. With the backstop and the new admission
 
-The layout was that of the second question. We started 96 machines, timed each for 12 s, and gave back the 17 slowest. All were Zen 3. [performance.md](../docs/performance.md#the-target) has every run, and **all failed.**
+The layout was that of the second question. We started 96 machines, timed each for 12 s, and gave back the 17 slowest. All were Zen 3. [performance.md](../docs/performance.md#the-target) has every run that finished, and **all failed.**
 This table is of the fall of the first, at 20890e254.
 
 | | Offered a second | Executed | p50, ms | p99 | The limit, and how it was counted |
@@ -139,7 +139,7 @@ The witnesses' deciding threads ran for 0.88 and waited for a processor for 0.06
 **Proposals are now a third of the records in the worst ten seconds.** The three risk replicas made 2.1 million in the fall, against 0.7 million for 0.5.0 on the same machines. At 2499ed7a4, where a takeover restores the initial margin, they made 1.3 million.
 
 **[Taking turns to propose](../experiments/proposers-in-turn) saved nothing in its one run:** 1.29 million proposals against 1.30. All three risk replicas were further behind for most of that fall than the 250 ms for which they wait for each other, so it was a poor test.
-That run was still draining nearly two minutes after its phases, and we gave the machines back without its figures or its check. The sitting cost 182 processor-hours.
+That run was still draining nearly two minutes after its phases, and we gave the machines back without its figures or its check. The sitting cost 184 processor-hours.
 
 **After the first pair of runs we took the difference for a regression,** 355,000 against 448,000. The second pair was 394,000 against 374,000. Two pairs cannot tell. The rate without the zone also fell from run to run, from 468,000 to 287,000, and we did not find out whether the hosts or the builds did that.
 
