@@ -481,6 +481,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1244](1244-a-feed-in-two-programs.md) A price feed in two programs
 - [1281](1281-one-layout-for-all-links.md) The feed is laid out once for all links
 - [1282](1282-copying-a-snapshot-quietly.md) Copying a snapshot disturbs a witness less
+- [1300](1300-the-web-server-on-the-sessions-threads.md) The web server on the sessions' threads, and what each interface now carries
 - [1320](1320-packing-the-history.md) Packing the history
 - [1321](1321-one-batch-on-several-connections.md) One batch on several connections
 - [1260](1260-where-late-requests-wait.md) Where late requests wait in a crash

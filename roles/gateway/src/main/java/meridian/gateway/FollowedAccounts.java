@@ -36,7 +36,7 @@ final class FollowedAccounts {
 
     private static final long QUIET_NANOS = SECONDS.toNanos(2);
 
-    /** These are about four times what they take, so followers get a quarter of this thread's time at most (journal/1301). */
+    /** These are about four times what they take, so followers get a quarter of this thread's time at most (journal/1300). */
     private static final long NANOS_PER_QUESTION = MICROSECONDS.toNanos(20);
 
     private static final long NANOS_PER_ITEM = MICROSECONDS.toNanos(1);
