@@ -9,6 +9,11 @@ One web server on eight processors should send depth and trades to 25,000 subscr
 Each subscriber needs one write in each round. At about 10 µs for a write under TLS, which we assume and did not measure apart, 25,000 take 31 ms of eight processors.
 A change waits up to a round to be gathered and up to another to be written, so the best p99 of this design is about 70 ms, with all eight processors full.
 
+## Where it stands
+
+One run of `measure.py public:18000:40000` at a3b8d8b27, on a machine of 32 processors that ran nothing else, sent 531,000 messages a second to 18,000 subscribers. The p50 was 44 ms and the p99 115 ms, and the host withheld 11 s.
+About three in ten of the senders' requests were rejected for lack of funds, so the books changed less than intended. Release 0.5.0 was not run beside it.
+
 ## What was tried
 
 [A patch](../experiments/many-clients/one-buffer.patch) frames a subscriber's messages into one buffer, and counts the 20 ms from the start of a round and not from its end.
