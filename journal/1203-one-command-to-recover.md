@@ -19,6 +19,8 @@ Only the chosen one was built. **So the operator has one procedure, and the sequ
 
 A plan's code is a checksum of all that it shows. So a relay that returns, or a record that arrives, between reading and confirming makes the command stop and show the new plan.
 
+An outside test ran it just after starting the sequencers, and it took one that had no evidence yet for an earlier release (TU5). It now goes by the version that the node knows, and otherwise waits.
+
 It does not choose between two histories. The timeline that began last is usually the venue's, but a rehearsal on a copy begins a later one, and only the operator knows of that.
 
 `RecoverTest` runs a put-back and the overrides after it on real processes. The promotion is planned in `PlannerTest`, and carried out by the code of `promote`.

@@ -138,10 +138,14 @@ public final class Planner {
     }
 
     private static Evidence evidenceOf(NodeStatus sequencer) {
-        if (!sequencer.json().has("recovery")) {
+        long newestVersion = sequencer.number("cluster_version_max");
+        if (newestVersion > 0 && newestVersion < 6) {
             throw new OperatorException(
                     sequencer.name() + " runs an earlier release, so follow docs/runbooks/lost-quorum.md by hand");
         }
-        return JSON.convertValue(sequencer.json().get("recovery"), Evidence.class);
+        // One that is starting answers before it has any.
+        return sequencer.json().has("recovery")
+                ? JSON.convertValue(sequencer.json().get("recovery"), Evidence.class)
+                : Evidence.PENDING;
     }
 }

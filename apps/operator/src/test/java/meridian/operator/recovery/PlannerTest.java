@@ -81,6 +81,16 @@ class PlannerTest {
     }
 
     @Test
+    void oneThatIsStartingIsAwaitedAndNotTakenForAnEarlierRelease() {
+        sequencer("sequencer-1", log(4, 80, 800));
+        answer("sequencer-2").put("cluster_version_max", 6);
+        assertThat(plan(layout.build())).isEmpty();
+
+        answer("sequencer-2").put("cluster_version_max", 5);
+        assertThatThrownBy(() -> plan(layout.build())).hasMessageContaining("earlier release");
+    }
+
+    @Test
     void twoHistoriesAreNotChosenBetween() {
         sequencer("sequencer-1", new Evidence(4, 80, 800, "", 0, 0, Map.of(), "some disk is of an abandoned timeline"));
 
