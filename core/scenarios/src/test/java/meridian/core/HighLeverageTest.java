@@ -135,7 +135,8 @@ class HighLeverageTest {
 
         alice.isLiquidated(maker);
 
-        assertThat(alice.size()).isLessThan(COIN);
+        assertThat(alice.size()).isZero();
+        alice.has(DOLLARS, 161_440_000, 0);
         assertThat(exchange.core.insuranceFund()).isEqualTo(1_000_000 * USD);
     }
 

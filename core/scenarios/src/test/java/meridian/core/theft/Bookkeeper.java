@@ -260,7 +260,7 @@ final class Bookkeeper implements OutputHandler {
         switch (cancelled.reason()) {
             case ReduceOnly -> {
                 verdict.reached(Event.TRIMMED);
-                isolation.onTrimmed(order);
+                isolation.onTrimmed(account, order);
             }
             case PairedOrder -> verdict.reached(Event.PARTNER_CANCELLED);
             case Expired, TimerExpired -> verdict.reached(Event.EXPIRED);

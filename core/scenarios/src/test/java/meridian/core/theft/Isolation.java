@@ -1,5 +1,7 @@
 package meridian.core.theft;
 
+import java.util.HashMap;
+import java.util.Map;
 import meridian.core.view.ExchangeView;
 import meridian.core.view.LeverageView;
 import meridian.protocol.sbe.Side;
@@ -11,7 +13,7 @@ final class Isolation {
 
     // Of the record in hand. A mass quote's entries are reported only after the orders that they have trimmed.
     private Account openedByQuote;
-    private long trimmedHolds;
+    private final Map<Account, Long> trimmedHolds = new HashMap<>();
 
     Isolation(Ledger ledger, Verdict verdict) {
         this.ledger = ledger;
@@ -28,8 +30,8 @@ final class Isolation {
     }
 
     /** An earlier entry of the same mass quote may have topped the pool up for what this order held. */
-    void onTrimmed(OpenOrder order) {
-        trimmedHolds += order.hold();
+    void onTrimmed(Account pool, OpenOrder order) {
+        trimmedHolds.merge(pool, order.hold(), Long::sum);
     }
 
     /** Whatever else has moved is read from the core. */
@@ -42,7 +44,7 @@ final class Isolation {
                 if (margin < pool.balance) {
                     giveBack(pool, pool.balance - margin, nowNanos);
                 } else if ((request.kind() == Request.Kind.LEVERAGE && request.account() == pool)
-                        || (pool == openedByQuote && margin - pool.balance <= trimmedHolds)
+                        || (pool == openedByQuote && margin - pool.balance <= trimmedHolds.getOrDefault(pool, 0L))
                         || request.kind() == Request.Kind.CORRECTION) {
                     topUp(pool, margin - pool.balance);
                 } else if (margin > pool.balance) {
@@ -51,7 +53,7 @@ final class Isolation {
             }
         }
         openedByQuote = null;
-        trimmedHolds = 0;
+        trimmedHolds.clear();
     }
 
     private void topUp(Account pool, long amount) {
