@@ -1,6 +1,6 @@
 # TG1: Tags stopped the venue after a few minutes
 
-Status: fixed, once cluster version 6 is final.
+Status: fixed within the documented sizing, once cluster version 6 is final, and open beyond it.
 
 Found by: a test of each interface at scale, at 908eb3d2.
 
