@@ -67,6 +67,10 @@ create index order_packs_by_tag on order_packs using gin (tag_keys) with (gin_pe
 create table unfinished_parts (through bigint not null);
 create index unfinished_parts_by_batch on unfinished_parts (through);
 
+-- These have no key, and PostgreSQL would refuse to delete from them under a publication for all tables.
+alter table unfinished_parts replica identity full;
+alter table order_packs replica identity full;
+
 -- The packs up to here have been pruned. Whoever rewrites packs locks its row.
 create table order_pruning (singleton integer primary key check (singleton = 1), through bigint not null);
 insert into order_pruning values (1, 0);
@@ -218,6 +222,9 @@ begin
         execute format('create table %I (like %s including all, check (%3$I >= %4$s and %3$I < %5$s)) with (toast_tuple_target = 8160)',
                        child, parent, time_column, from_nanos, before_nanos);
         execute format('alter table %I inherit %s', child, parent);
+        if (select relreplident = 'f' from pg_class where oid = parent) then
+            execute format('alter table %I replica identity full', child);
+        end if;
         execute format('create trigger with_progress before insert on %I execute function require_progress()', child);
         call copy_grants(parent, cast(child as regclass));
     end if;

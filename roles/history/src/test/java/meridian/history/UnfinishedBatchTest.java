@@ -37,6 +37,29 @@ class UnfinishedBatchTest extends PackedScene {
         assertSameRows();
     }
 
+    /** As when a later dump's month has been loaded beside an earlier dump. */
+    @Test
+    void norAreRowsBeyondTheProgressThatNoPartHasAnnounced() throws Exception {
+        leaveCommittedParts();
+        execute(packed, "delete from unfinished_parts");
+
+        write(VENUE, packed, HALF, RECORDS);
+        write(VENUE, plain, HALF, RECORDS);
+
+        assertSameRows();
+    }
+
+    @Test
+    void theyAreDeletedUnderAPublicationOfEveryTableToo() throws Exception {
+        leaveCommittedParts();
+        execute(packed, "create publication everything for table unfinished_parts, order_packs, stored_fills");
+
+        write(VENUE, packed, HALF, RECORDS);
+        write(VENUE, plain, HALF, RECORDS);
+
+        assertSameRows();
+    }
+
     @Test
     void norDoesARewindTakeThemForTheVenuesRows() throws Exception {
         leaveCommittedParts();

@@ -47,7 +47,8 @@ final class Callers {
                         + "; try another");
             }
             if (isProxys) {
-                address = (isOwn ? peer : proxies.clientOf(head.headers())).getHostAddress();
+                address = (isOwn && !Proxies.namesAClient(head.headers()) ? peer : proxies.clientOf(head.headers()))
+                        .getHostAddress();
                 caller = join(address);
             }
             if (caller == null || caller.connections > connectionsPerAddress) {

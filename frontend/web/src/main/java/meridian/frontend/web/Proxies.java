@@ -50,4 +50,8 @@ public final class Proxies {
             }
         }
     }
+
+    static boolean namesAClient(HttpHeaders headers) {
+        return headers.contains(FORWARDED_FOR);
+    }
 }

@@ -55,6 +55,12 @@ class CallersTest {
                 .isEqualTo(2);
     }
 
+    @Test
+    void clientsWhoAskForTheHealthThroughAProxyDoNotUseUpItsOwnAllowance() {
+        assertThat(from("10.0.0.7").admit(request("192.0.2.1"), true).address()).isEqualTo("192.0.2.1");
+        assertThat(from("10.0.0.7").admit(request(), true).address()).isEqualTo("10.0.0.7");
+    }
+
     private String addressOf(String peer, String... forwardedFor) {
         return from(peer).admit(request(forwardedFor), false).address();
     }

@@ -123,7 +123,7 @@ public final class HistoryWriter implements AutoCloseable {
             if (parts == null && PackedLayout.isOf(sql)) {
                 parts = new Parts(database, PackedLayout.codes(sql));
             }
-            if (parts == null || !Parts.areUnfinished(sql)) {
+            if (parts == null || !Parts.areUnfinished(sql, batch.after())) {
                 return true;
             }
             sql.connection().rollback();

@@ -45,8 +45,12 @@ final class Parts implements AutoCloseable {
         return table == Table.FILLS || table == Table.ORDER_EVENTS;
     }
 
-    /** For a transaction that holds {@code progress}. Any part that is still at work is then of a batch that has failed, and is ended. */
-    static boolean areUnfinished(Sql sql) throws SQLException {
+    /**
+     * For a transaction that holds {@code progress}. Any part that is still at work is then of a batch that has failed, and is ended.
+     *
+     * @param last as committed. A month from a later dump has rows beyond it too, although no part has announced them
+     */
+    static boolean areUnfinished(Sql sql, long last) throws SQLException {
         if (!sql.list("select pg_try_advisory_lock(?, 0)", row -> row.getBoolean(1), LOCK)
                 .get(0)) {
             sql.forEach("""
@@ -56,13 +60,16 @@ final class Parts implements AutoCloseable {
             sql.forEach("select pg_advisory_lock(?, 0)", row -> {}, LOCK);
         }
         sql.forEach("select pg_advisory_unlock(?, 0)", row -> {}, LOCK);
-        return !sql.list("select 1 from unfinished_parts limit 1", row -> true).isEmpty();
+        String anyLeft = """
+                select 1 where exists (select from unfinished_parts)
+                    or greatest((select max(sequence) from stored_fills), (select max(through) from order_packs)) > ?""";
+        return !sql.list(anyLeft, row -> true, last).isEmpty();
     }
 
     /** Takes {@code progress}. New parts would wait for the keys of the deleted rows, so none may start before this is committed. */
     static void dropUnfinished(Sql sql) throws SQLException {
         long last = Progress.lock(sql).orElseThrow().sequence();
-        if (areUnfinished(sql)) {
+        if (areUnfinished(sql, last)) {
             sql.update("delete from unfinished_parts");
             sql.update("delete from stored_fills where sequence > ?", last);
             sql.update("delete from order_packs where through > ?", last);
