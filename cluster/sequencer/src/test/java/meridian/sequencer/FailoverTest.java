@@ -105,9 +105,10 @@ class FailoverTest {
 
                 IntStream.range(8, 11).forEach(session -> new Trader(few, session).send(10));
                 Cluster.pause(3_000);
-            }
 
-            assertThat(cluster.status(leader).get("events").toString()).doesNotContain("cannot reach it");
+                // Once the many have gone, a follower's last report of the few is a sound reason to hand over.
+                assertThat(cluster.status(leader).get("events").toString()).doesNotContain("cannot reach it");
+            }
         }
     }
 
