@@ -9,8 +9,11 @@ A second try for failed tests was ruled out, since it hides real races. Instead,
 | `TwinTest.itTakesNoPartAndSaysWhy` | Once in CI, and never in 250 tries with the gap widened | By reading, the rejoin guard kept its last reason after it was trusted. If that was "it has been replaced", the words came back at the next doubt, just before the event that the test reads. An operator could have been told to stop a sound node | The guard forgets a settled reason. `RejoinGuardTest` has the scene |
 | `ForeignDiskTest.oneThatLedAloneTakesNoInput` | Two runs in three | The tests' spare relay was started for a member that waited for it, and stopped 20 ms later because another member was ready | It runs while any member waits |
 | `BotsTest`, on funding | Once in about five runs | It waited for any positive funding rate. In seven scenes of ten, interest alone had given one before the position was opened, and the position then bore a funding only if a second had begun meanwhile. Ten more scenes all showed fees that match the rates | It waits for a rate that only the premium can give |
-| `FailoverTest.aSubmitterThatReachesOneSequencerDoesNotPullTheLeadFromMore` | Once in about 25 runs | It looked only after it had closed both front ends. By the log, the handover came at that moment, when the leader had lost its five submitters and a follower had last reported its three | It looks while both are open |
+| `FailoverTest.aSubmitterThatReachesOneSequencerDoesNotPullTheLeadFromMore` | Once in about 25 runs | It looked only after it had closed both front ends. The time of the handover fits that moment, when the leader loses its five submitters and a follower has last reported its three. The log does not prove it | It looks while both are open |
 
 My first guess for the second was that the member had rightly declined to stand, and that the test should accept that. The member's flags showed that it was waiting for the relay.
 
 `testing/run` now prints what each failed assertion found.
+
+Two more races were found by reading, and have not been seen. `RejoinTest.anOverrideAlsoWorksWhileTheSurvivorKeepsRunning` fails if its first override brings an election before its second is sent.
+`SlowDiskTest.aFollowerWhoseDiskIsStuckIsNotReady` fails if the follower is starved for about 2 s. Both are left under [X44](bugs/X44-tests-that-failed-once.md).
