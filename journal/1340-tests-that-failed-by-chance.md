@@ -10,6 +10,7 @@ A second try for failed tests was ruled out, since it hides real races. Instead,
 | `ForeignDiskTest.oneThatLedAloneTakesNoInput` | Two runs in three | The tests' spare relay was started for a member that waited for it, and stopped 20 ms later because another member was ready | It runs while any member waits |
 | `BotsTest`, on funding | Once in about five runs | It waited for any positive funding rate. In seven scenes of ten, interest alone had given one before the position was opened, and the position then bore a funding only if a second had begun meanwhile. Ten more scenes all showed fees that match the rates | It waits for a rate that only the premium can give |
 | `FailoverTest.aSubmitterThatReachesOneSequencerDoesNotPullTheLeadFromMore` | Once in about 25 runs | It looked only after it had closed both front ends. The time of the handover fits that moment, when the leader loses its five submitters and a follower has last reported its three. The log does not prove it | It looks while both are open |
+| `MarketDataTest.aFailingReplicaDisconnects…` and `CatchingUpTest.subscribersThatFallFarBehind…` | Once each, in the same run | Suspected, and not reproduced. Both fill real sockets under a simulated clock that runs ten or more times too fast, so one of TCP's waits of 200 ms passes for a silent replica. The first failed with those words, and the second with a replay, which a move would need | Their clock keeps to real time. The steps and the assertions are the same |
 
 My first guess for the second was that the member had rightly declined to stand, and that the test should accept that. The member's flags showed that it was waiting for the relay.
 

@@ -313,6 +313,7 @@ class MarketDataTest {
     @ParameterizedTest
     @CsvSource({"FENCED, 0", "FENCED, 1", "FROZEN, 0", "FROZEN, 1", "CUT_OFF, 0", "CUT_OFF, 1"})
     void aFailingReplicaDisconnectsNobodyEvenInTheMiddleOfASnapshot(ReplicaFailure failure, int victim) {
+        venue.keepToRealTime();
         for (int order = 0; order < 20_000; order++) {
             venue.place(10, 1, Side.Buy, MID - 100 - order % 500, 1);
         }

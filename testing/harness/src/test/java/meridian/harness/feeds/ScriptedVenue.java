@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import meridian.core.Core;
@@ -98,6 +99,7 @@ final class ScriptedVenue implements Clock, Network {
     int clientDials;
 
     private final Network sockets = new NettyNetwork();
+    private boolean keepsToRealTime;
     private final Map<List<Object>, List<Output>> streams = new HashMap<>();
     private final UnsafeBuffer input = new UnsafeBuffer(new byte[512]);
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -370,9 +372,20 @@ final class ScriptedVenue implements Clock, Network {
         }
     }
 
+    /**
+     * From now on no step is shorter in real time than in the venue's. A scene that fills a socket needs this, since TCP may then wait 200 ms
+     * by the real clock, and clients would take that for many seconds of silence.
+     */
+    void keepToRealTime() {
+        keepsToRealTime = true;
+    }
+
     /** One step of everything, so that a blocking client drives the venue by polling its network. */
     @Override
     public int poll(long maxWaitNanos) {
+        if (keepsToRealTime) {
+            LockSupport.parkNanos(STEP_NANOS);
+        }
         nowNanos += STEP_NANOS;
         while (!beforeNextStep.isEmpty()) {
             beforeNextStep.remove().run();
