@@ -91,7 +91,7 @@ In one run on a busy Zen 5 machine, two desks with it spent 38% of their time ou
 
 ## The whole, at the end
 
-[Three checked runs](../docs/performance.md#the-crash-beside-050) of eb404674 took turns with 908eb3d2, and show no gain. One was spoilt by its host. In the other two, the compilers of the front ends for orders took 0.77 and 0.78 processors in the first 3 s, against 1.2 to 1.9.
+[Three checked runs](#the-three-checked-runs-of-eb404674) of eb404674 took turns with 908eb3d2, and show no gain. One was spoilt by its host. In the other two, the compilers of the front ends for orders took 0.77 and 0.78 processors in the first 3 s, against 1.2 to 1.9.
 All compilers took 0.87 and 0.95 over the fall, against 1.08 to 1.19. The threads for feeds, clearing and the gateway role together took about 0.2 more, and the consensus 0.06 less.
 
 **Those two runs had 2,497 and 207 late outcomes, against at most 17.** We did not see when they came. The second with the worst p99 was one of the first two of the fall, at 2.1 and 1.7 s. That commit also has a new consensus, a shorter path, shared connections and the options above, and none was taken out to find the cause. That is the next thing to do.
@@ -101,3 +101,18 @@ All compilers took 0.87 and 0.95 over the fall, against 1.08 to 1.19. The thread
 - That the desks' small pages cost much. Their misses are of the cache, and most are the kernel's.
 - That writing the archive past the page cache would save a third of it. That third was the first touch of a fresh virtual machine's memory. With the memory touched, writing and forcing are 17%.
 - That short time slices would cut the waits of the light threads. With the machine nine tenths full, they changed nothing.
+
+## The three checked runs of eb404674
+
+Later runs have replaced these in the manual.
+
+| Code | Late outcomes | Shed | Executed | p50 | p99 | Worst wait | µs a request | Withheld, s |
+|---|---|---|---|---|---|---|---|---|
+| 0.5.0 (908eb3d2) | 14 | 16% | 247,000 | 283 | 1,319 | 2,884 | 84 | 63 |
+| eb404674 | 2,497 | 15% | 249,000 | 238 | 1,327 | 3,113 | 83 | 95 |
+| 0.5.0 | 17 | 16% | 246,000 | 272 | 1,196 | 2,425 | 86 | 85 |
+| eb404674 | 207 | 6% | 282,000 | 140 | 897 | 2,458 | 78 | 7 |
+| 0.5.0 | None, but the load was late 9 times | 11% | 263,000 | 176 | 1,036 | 2,490 | 81 | 41 |
+| eb404674 | 1,114,239 | 75% | 52,000 | 1,483 | 7,832 | 15,532 | 138 | 1,074 |
+
+The host withheld half of the processors from the last run, so it compares nothing. In the other two, this release had more late outcomes than 0.5.0, even on a quiet host, and the cause is not known.
