@@ -18,3 +18,6 @@ My first guess for the second was that the member had rightly declined to stand,
 
 Two more races were found by reading, and have not been seen. `RejoinTest.anOverrideAlsoWorksWhileTheSurvivorKeepsRunning` fails if its first override brings an election before its second is sent.
 `SlowDiskTest.aFollowerWhoseDiskIsStuckIsNotReady` fails if the follower is starved for about 2 s. Both are left under [X44](bugs/X44-tests-that-failed-once.md).
+
+A second reading gave a likelier cause for `CatchingUpTest`: its venue time was the real clock's, so on a slow machine the stream's reviews came more often than its subscriber said what it wanted. Calling `venue.stepVenueTimeToo()` at its start passed one run of the class. That line is not in the test yet, since no whole run has seen it, so the test may still fail by chance.
+That leaves a lead in the product. `Books.poll` schedules those reviews by venue time, so a thread that catches up many times faster than real time may drop runs that are wanted, which costs a replay.
