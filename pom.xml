@@ -36,11 +36,13 @@
     <module>clients/java</module>
     <module>apps/migration</module>
     <module>apps/backup</module>
-    <module>apps/operator</module>
+    <module>apps/node</module>
+    <module>apps/cli</module>
     <module>testing/simulator</module>
     <module>testing/reference</module>
     <module>testing/harness</module>
     <module>testing/simulation</module>
+    <module>testing/system</module>
   </modules>
 
   <properties>

@@ -70,7 +70,7 @@
       <id>benchmark</id>
       <properties>
         <benchmark.java>${java.home}/bin/java</benchmark.java>
-        <benchmark.flags>@${project.basedir}/../../apps/operator/src/main/resources/jvm/replica.options</benchmark.flags>
+        <benchmark.flags>@${project.basedir}/../../apps/cli/src/main/resources/jvm/replica.options</benchmark.flags>
         <benchmark.cases>peak</benchmark.cases>
         <skipTests>true</skipTests>
       </properties>

@@ -17,6 +17,6 @@ done
 sed -i 's/AHEAD_BYTES = 32 << 10/AHEAD_BYTES = 0/' "$work/nofetch/OutputRing.java"
 sed -i '/entries.putLong(at + MESSAGE + word/d; s/entries.putLong(at + MESSAGE + lastWord.*/entries.putBytes(at + MESSAGE, message, offset, length);/' "$work/twopasses/Entries.java"
 javac -proc:none -cp 'dist/latest/lib/*' -d "$work" "$work"/*/*.java experiments/core-thread-output/Paired.java
-"${JAVA:-java}" @apps/operator/src/main/resources/jvm/common.options -Xms8g -Xmx8g -XX:+UseSerialGC -XX:+UseTransparentHugePages \
+"${JAVA:-java}" @apps/cli/src/main/resources/jvm/common.options -Xms8g -Xmx8g -XX:+UseSerialGC -XX:+UseTransparentHugePages \
   -XX:ObjectAlignmentInBytes=64 -XX:-UseCompressedOops -cp "$work:dist/latest/lib/*" meridian.harness.core.Paired \
   "$workload" "$work/tape" meridian.replica.output nofetch twopasses

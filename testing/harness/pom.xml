@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.meridian</groupId>
-      <artifactId>meridian-operator</artifactId>
+      <artifactId>meridian-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -15,7 +15,7 @@ BUILD = HERE.parents[2] / "dist/latest"
 
 def start(commit: str, tape: str, work: Path) -> subprocess.Popen[bytes]:
     work.mkdir()
-    sources = subprocess.check_output(["git", "archive", commit, "core/exchange/src/main", "apps/operator/src/main/resources/jvm"])
+    sources = subprocess.check_output(["git", "archive", commit, "core/exchange/src/main", "apps/*/src/main/resources/jvm/*"])
     subprocess.run(["tar", "-x", "-C", work], input=sources, check=True)
     turn = (HERE / "Turn.java").read_text()
     if not list(work.rglob("FlatMemory.java")):
