@@ -73,7 +73,7 @@ Nothing makes it read the old segments that it damages. All of that rests on the
 
 | Finding | Now |
 |---|---|
-| Damage in the middle of a Raft log passed for a torn tail. Two such members of three elected a leader **without orders that they had acknowledged** | Fixed, with a test that failed first (`journal/110`). So is damage past the end of the stream files, with [one narrow exception](../docs/sequencer.md#limits) (`journal/014`) |
+| Damage in the middle of a Raft log passed for a torn tail. Two such members of three elected a leader **without orders that they had acknowledged** | Fixed, with a test that failed first (`journal/110`). So is damage past the end of the stream files, with [one narrow exception](../docs/limits.md#sequencers) (`journal/014`) |
 | A witness that was cut off said that it was ready, so a roll could stop a second one and halt all output | Fixed, with a test that failed first (`journal/111`). It takes 2 s to notice |
 | A replaced sequencer that came back could form **a second majority** with a peer that had the old cluster file | Fixed, with a test that failed first (`journal/015`) |
 | The mark `raft-lost` was not forced to disk | Fixed. No test can show it without a power cut |

@@ -17,7 +17,7 @@ This is the index as it stood at 0e6e243c. It is not kept up to date.
   To run it alone: `mvn -pl apps/operator -am test -Dtest=DurabilityTest -Dsurefire.failIfNoSpecifiedTests=false`.
 - *Limits:* the trace cannot show that a disk honours an fsync, and it has no planned election or restart. What is fsynced is the
   Raft entry from which the number follows, not the number. Only a minority may lose data at once. Damage to what was written
-  just before a power cut [can pass for a torn tail](../docs/sequencer.md#limits), and counts towards that minority unnoticed. On one member
+  just before a power cut [can pass for a torn tail](../docs/limits.md#sequencers), and counts towards that minority unnoticed. On one member
   alone it loses nothing (`DamagedLogTest`, `RejoinGuardTest`).
 
 **2. Every acknowledged order is in the sequence exactly once.**
@@ -39,7 +39,7 @@ This is the index as it stood at 0e6e243c. It is not kept up to date.
   are frozen. That includes front ends which lose both of their replicas at once.
 - *Tests:* `ReplicaPairTest`, `LoginTest`, `MarketDataTest`, `DropCopyTest`, `FeedsClusterTest`, `RecentOutputTest`, `OutputArchiveTest`,
   `ArchiveFaultTest`, `RetentionPeriodTest`.
-- *Limits:* responses and reports are kept for [the retention period](../docs/stream.md#how-long-things-are-kept), and market data for `output_archive_mb`; a client that asks for more is told so. A disk is finite, so
+- *Limits:* responses and reports are kept for [the retention period](../docs/storage.md#how-long-things-are-kept), and market data for `output_archive_mb`; a client that asks for more is told so. A disk is finite, so
   a venue that runs short refuses orders and then halts. It opens again with empty books, and a move of prices meanwhile can cost the insurance fund. Losing both archives and the stand-in's snapshot loses the output from before the oldest snapshot that is left. A stock client
   on plain loopback, or behind a proxy that ends TLS, [trusts that last hop](bugs/R3-a-wrong-fill-from-the-archive.md#across-a-network). Every other connection has TLS or sums. The audit does not use market
   data snapshots, the levels views, queries or liquidations. The checked load has snapshots, conflated levels and liquidations.
@@ -123,7 +123,7 @@ This is the index as it stood at 0e6e243c. It is not kept up to date.
 | A removed sequencer has no say at a relay; a relay without a majority is not ready | [stream.md](../docs/stream.md#relays) | `RemovedMemberTest`, `VouchingTest`, `LostMajorityTest` |
 | A replaced witness that comes back counts as one with its replacement | [replacing a machine](../docs/runbooks/replacing-a-machine.md#if-the-old-machine-comes-back) | `TwinReplicaTest` |
 | An empty machine's replicas serve before its relay has the history, which it still gets in full | [stream.md](../docs/stream.md#replicas) | `EmptyMachineTest`, `DetourTest`. Not yet on separate machines |
-| A restarted sequencer is not ready before it has replayed its log | [sequencer.md](../docs/sequencer.md#operating) | `ReadinessTest` |
+| A restarted sequencer is not ready before it has replayed its log | [sequencer.md](../docs/maintenance.md#restarting-a-node) | `ReadinessTest` |
 | A feed continues at any front end; a snapshot splices into it exactly | [market-data.md](../docs/market-data.md) | Audit; `MarketDataTest` |
 | Market data, drop copy and risk stay within 2 s while a replica of theirs can be fed | [bench.md](../docs/bench.md#report) | Chaos, `LagJudgeTest`, `DropCopyClientTest` |
 | FIX numbers belong to the venue, a report is never gap-filled, and each engine has a session of its own | [drop-copy.md](../docs/drop-copy.md) | Audit, `DropCopyTest`, `FirmSessionsTest` |
@@ -141,8 +141,8 @@ This is the index as it stood at 0e6e243c. It is not kept up to date.
 | `status` names a full disk, and blames the witnesses only when they are the cause | [a full disk](../docs/runbooks/full-disk.md) | `FullDiskTest`, which is skipped for a user who may not mount; `ReplicaStatusTest` |
 | The stream is kept within `retain_mb`, as far as such snapshots and the retention period allow | [sizing.md](../docs/sizing.md#disk) | `LargeRecordsTest`, `RetentionTest` |
 | It stays until its output is in two archives, and a gap in an archive is made again from it | [stream.md](../docs/stream.md#the-output-archive) | `ArchiveGapTest` |
-| It is kept for the retention period, as are responses and reports; a wiped snapshotter copies those | [stream.md](../docs/stream.md#how-long-things-are-kept) | `RetentionPeriodTest`, `ShortOfDiskTest`, `ArchivedOutputTest` |
-| A shortage of disk refuses orders and then halts the venue, which opens again by itself | [stream.md](../docs/stream.md#when-disks-run-short) | `DisksTest`, `FullDisksTest`, `ShortOfDiskTest` |
+| It is kept for the retention period, as are responses and reports; a wiped snapshotter copies those | [stream.md](../docs/storage.md#how-long-things-are-kept) | `RetentionPeriodTest`, `ShortOfDiskTest`, `ArchivedOutputTest` |
+| A shortage of disk refuses orders and then halts the venue, which opens again by itself | [stream.md](../docs/storage.md#when-disks-run-short) | `DisksTest`, `FullDisksTest`, `ShortOfDiskTest` |
 | A majority that knows it has lost data waits; venue time never decreases | [sequencer.md](../docs/sequencer.md) | `RejoinTest`, `VenueClockTest`, audit |
 | A slow disk holds up its member only while it is slow, and little waits for it | [sequencer.md](../docs/sequencer.md) | `SlowDiskTest`, `IntakeTest`; the times are in `journal/135` |
 | Another Ratis is refused at the start; a log is reopened only when nothing writes it | [sequencer.md](../docs/sequencer.md) | `RatisInternalsTest`, `ReopeningTest`, `RaftFilesTest` |

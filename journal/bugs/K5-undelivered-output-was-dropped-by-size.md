@@ -13,7 +13,7 @@ Chunks were dropped whole, and no snapshotter knew what had been delivered.
 ## Fix
 The orders and clearing front ends report what each owner has said that it has (`DeliveryReport`). A chunk that no longer fits is thinned down to the responses and reports that nobody has reported, and those are kept for
 `undelivered_keep_s`, a day, while the disk has `output_reserve_mb` of room. `UndeliveredOutput` raises `undelivered_at_risk` before any goes, and under pressure gives up all else first. Thinned chunks are copied and mended like whole ones.
-[stream.md](../../docs/stream.md#how-long-things-are-kept) has the rules.
+[stream.md](../../docs/storage.md#how-long-things-are-kept) has the rules.
 
 The reports are not in the sequence, and a snapshotter forgets them when it stops. Each such loss only makes it keep more. Putting them in the sequence would have cost 3,000 records a second and a change to the core.
 

@@ -109,7 +109,7 @@ final class Losses {
         return List.of(Bytes.i64(response, 0), Bytes.i64(response, 16), Bytes.i64(response, 16) == 0 ? Bytes.template(response) : 0L);
     }
 
-    /** By docs/stream.md. A file that was reused has stale bytes after its last block. */
+    /** By docs/formats.md. A file that was reused has stale bytes after its last block. */
     private Map<Long, Input> readStream() {
         Map<Long, Input> inputs = new HashMap<>();
         try (Stream<Path> files = Files.list(stream)) {

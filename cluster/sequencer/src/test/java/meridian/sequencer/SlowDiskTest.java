@@ -15,7 +15,7 @@ class SlowDiskTest {
     /** Ratis queues this many entries for the disk by default, and then blocks its caller under the log's lock. */
     private static final int RATIS_QUEUE_ENTRIES = 4096;
 
-    /** As docs/sequencer.md says. */
+    /** The most that a follower is sent beyond what it has fsynced. */
     private static final int WINDOW_ENTRIES = 1024;
 
     @TempDir

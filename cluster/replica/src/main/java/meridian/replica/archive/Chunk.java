@@ -13,7 +13,7 @@ import net.jpountz.lz4.LZ4Factory;
 
 /**
  * A file with the output of the records after one number and through another, sorted by stream and number. It has
- * packed pages, then an index with each page's first message, then a footer; {@code docs/stream.md} has the layout.
+ * packed pages, then an index with each page's first message, then a footer; {@code docs/formats.md} has the layout.
  * Its name has all of these fields, so that a start opens no file however many there are.
  *
  * @param timelineId that of its last record

@@ -10,7 +10,7 @@ import java.util.Arrays;
 /**
  * Packs one page of a {@link Chunk}. Messages of one kind have their fields in the same places, so each word is stored as its
  * difference from the same word of the last such message, without leading zeros. That is smaller than LZ4 makes them, and
- * quicker ({@code journal/331}). {@code docs/stream.md} has the layout.
+ * quicker ({@code journal/331}). {@code docs/formats.md} has the layout.
  */
 final class PageEncoder {
     static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;

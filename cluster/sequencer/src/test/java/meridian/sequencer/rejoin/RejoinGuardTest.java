@@ -177,7 +177,7 @@ class RejoinGuardTest {
         LOST_KNOWINGLY
     }
 
-    /** The limit in {@code docs/sequencer.md}, over every combination of disks. */
+    /** The limit in {@code docs/limits.md}, over every combination of disks. */
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void anEntryIsLostOnlyIfAMajorityLosesItAndNoMajorityKnows(int members) {

@@ -13,7 +13,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A flyweight over the records of one committed entry. Its bytes are the same on every sequencer, on the wire and on
- * disk; {@code docs/stream.md} has the layout. The checksum says that the bytes are undamaged. The digest, chained over
+ * disk; {@code docs/formats.md} has the layout. The checksum says that the bytes are undamaged. The digest, chained over
  * all blocks, says which history they belong to.
  */
 public final class Block {
