@@ -181,9 +181,9 @@ class RejoinTest {
                     () -> members.stream()
                             .allMatch(member -> cluster.whyNotReady(member).contains("an operator")));
 
-            for (String member : members) {
-                cluster.post(member, "/admin/override", Map.of("reason", "both disks burnt"));
-            }
+            override(cluster, members.get(0));
+            override(cluster, members.get(1));
+            overrideUnlessALeaderHasVouchedFor(cluster, members.get(2));
 
             cluster.trade(1_000);
             assertThat(cluster.directory("sequencer-1").resolve("overrides.log"))
@@ -211,12 +211,25 @@ class RejoinTest {
                 cluster.await("it to say why", () -> cluster.whyNotReady(member).contains("an operator"));
             }
 
-            for (String member : lost) {
-                cluster.post(member, "/admin/override", Map.of("reason", "both disks burnt"));
-            }
+            override(cluster, lost.get(0));
+            overrideUnlessALeaderHasVouchedFor(cluster, lost.get(1));
 
             cluster.trade(1_000);
             cluster.stopAndCheckStreams();
+        }
+    }
+
+    private static void override(Cluster cluster, String member) throws Exception {
+        cluster.post(member, "/admin/override", Map.of("reason", "both disks burnt"));
+    }
+
+    /** The two others are a majority by now, and may elect before this member is asked. */
+    private static void overrideUnlessALeaderHasVouchedFor(Cluster cluster, String member) throws Exception {
+        try {
+            override(cluster, member);
+        } catch (IllegalStateException refused) {
+            assertThat(refused).hasMessageContaining("not waiting");
+            cluster.leader();
         }
     }
 

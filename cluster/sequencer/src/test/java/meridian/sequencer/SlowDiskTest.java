@@ -18,6 +18,8 @@ class SlowDiskTest {
     /** The most that a follower is sent beyond what it has fsynced. */
     private static final int WINDOW_ENTRIES = 1024;
 
+    private static final int TICK_MILLIS = 100;
+
     @TempDir
     Path directory;
 
@@ -59,8 +61,13 @@ class SlowDiskTest {
 
             cluster.stall(slow, 180_000);
 
-            cluster.await("ticks to wait for it", () -> cluster.gauge(slow, "raft_unsynced") > 25);
-            assertThat(cluster.whyNotReady(slow)).isNotEmpty();
+            // Time for which the member stands still does not count, and the ticks of that time then come at once.
+            for (int ticks = 0; ticks < 25; ticks++) {
+                long unsynced = cluster.gauge(slow, "raft_unsynced");
+                cluster.await("a tick to wait for it", () -> cluster.gauge(slow, "raft_unsynced") > unsynced);
+                Cluster.pause(TICK_MILLIS * 3 / 5);
+            }
+            assertThat(cluster.whyNotReady(slow)).contains("its disk is stuck");
             cluster.stall(slow, 0);
             cluster.awaitAllReady();
         }

@@ -4,11 +4,15 @@ import static meridian.harness.feeds.Listings.MID;
 import static meridian.harness.feeds.Listings.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import meridian.client.dropcopy.DropCopyClient;
 import meridian.client.marketdata.MarketDataClient;
+import meridian.client.marketdata.MarketDataListener;
 import meridian.dropcopy.DropCopy;
 import meridian.marketdata.MarketData;
 import meridian.platform.NodeRole;
@@ -17,6 +21,7 @@ import meridian.platform.net.Network;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.SessionKind;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,11 +99,20 @@ class CatchingUpTest {
     /** The two newest runs of a book hold about 200,000 messages. */
     @Test
     void subscribersThatFallFarBehindOnABusyBookNeedNoReplay() {
+        venue.stepVenueTimeToo();
         venue.keepToRealTime();
         var frontEnds = venue.start(NodeRole.MARKETDATA, MarketData::new);
         try (Network unread = new NettyNetwork()) {
-            var client =
-                    new MarketDataClient(unread, venue, frontEnds, 10, PASSWORD, (book, message, offset, length) -> {});
+            List<String> disconnections = new ArrayList<>();
+            var client = new MarketDataClient(unread, venue, frontEnds, 10, PASSWORD, new MarketDataListener() {
+                @Override
+                public void onMessage(int book, DirectBuffer message, int offset, int length) {}
+
+                @Override
+                public void onDisconnected(InetSocketAddress replica, String reason) {
+                    disconnections.add(reason);
+                }
+            });
             client.subscribe(1, BookView.Orders, 1);
             BooleanSupplier hasAll = () -> {
                 client.doWork(venue.nanoTime());
@@ -118,6 +132,7 @@ class CatchingUpTest {
             }
             venue.runUntil("the subscriber", hasAll);
 
+            assertThat(disconnections).isEmpty();
             assertThat(messagesReadAgain()).isEqualTo(readBefore);
         }
     }
