@@ -473,6 +473,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1280](1280-where-the-targets-time-goes.md) Where the target's time goes
 - [1340](1340-tests-that-failed-by-chance.md) Tests that failed by chance
 - [1341](1341-a-second-reading.md) What a second reading found in the newest changes
+- [1520](1520-a-shorter-manual.md) A shorter manual
 - [1220](1220-one-thread-and-lanes-again.md) One thread, and lanes again
 - [1221](1221-reading-ahead-for-every-interface.md) Reading ahead for every interface
 - [1240](1240-a-backstop.md) A backstop between the book and deleveraging
