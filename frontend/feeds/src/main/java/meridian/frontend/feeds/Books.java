@@ -21,9 +21,10 @@ final class Books {
     private final Book[] books = new Book[Feeds.MAX_INSTRUMENT_ID + 1];
     private boolean asked;
     private int gaps;
-    private long reviewedVenueNanos;
+    private long reviewedNanos;
 
-    Books(long reserveBytes) {
+    Books(long reserveBytes, long nowNanos) {
+        reviewedNanos = nowNanos;
         reserve = new SharedStream.Reserve(reserveBytes);
     }
 
@@ -34,15 +35,19 @@ final class Books {
         return books[instrumentId];
     }
 
-    void poll(ReplicaPair replicas) {
-        if (replicas.venueNanos() - reviewedVenueNanos >= REVIEW_INTERVAL_NANOS) {
-            reviewedVenueNanos = replicas.venueNanos();
+    /** It goes by the thread's clock, since that is by which subscribers say what they wait for. Venue time races while a thread catches up. */
+    void review(long nowNanos, long venueNanos) {
+        if (nowNanos - reviewedNanos >= REVIEW_INTERVAL_NANOS) {
+            reviewedNanos = nowNanos;
             for (Book book : books) {
                 if (book != null) {
-                    book.review(reviewedVenueNanos);
+                    book.review(venueNanos);
                 }
             }
         }
+    }
+
+    void poll(ReplicaPair replicas) {
         if (!asked && replicas.hasStarted()) {
             asked = true;
             int gapsBefore = gaps;

@@ -47,7 +47,7 @@ public final class Feeds extends FrontEnd {
     private final BookCopies copies;
     private final Snapshots snapshots;
     private final Conflation conflation;
-    private Books books = new Books(RESERVE_BYTES);
+    private Books books;
     private long publishAtNanos;
 
     public Feeds(ClientPort port, Network network) {
@@ -57,6 +57,7 @@ public final class Feeds extends FrontEnd {
     /** @param snapshotBudgetBytes how much slow readers may hold of snapshots that are no longer the newest */
     public Feeds(ClientPort port, Network network, long snapshotBudgetBytes) {
         super(port, network, SoupConnection.CLIENT_HEARTBEAT);
+        books = new Books(RESERVE_BYTES, clock().nanoTime());
         copies = new BookCopies(replicas());
         snapshots = new Snapshots(copies, clock(), snapshotBudgetBytes);
         conflation = new Conflation(copies);
@@ -115,7 +116,7 @@ public final class Feeds extends FrontEnd {
 
     @Override
     protected void onGap() {
-        books = new Books(RESERVE_BYTES);
+        books = new Books(RESERVE_BYTES, clock().nanoTime());
         copies.clear();
         snapshots.clear();
         conflation.clear();
@@ -123,6 +124,7 @@ public final class Feeds extends FrontEnd {
 
     @Override
     protected int poll(long nowNanos) {
+        books.review(nowNanos, replicas().venueNanos());
         books.poll(replicas());
         snapshots.poll(nowNanos);
         return publish(nowNanos) + conflation.poll(nowNanos, replicas().venueNanos(), turns());
