@@ -5,7 +5,7 @@ import { connect, createServer } from 'node:net';
 import { text } from 'node:stream/consumers';
 import { setTimeout as sleep } from 'node:timers/promises';
 import WebSocket from 'ws';
-import { newReader, newTrader, place, play, tradeSocket } from './scenes.js';
+import { authArgs, newReader, newTrader, place, play, tradeSocket } from './scenes.js';
 import { createKey, eventually, meridian, patiently, ready, startWebServer, url, webCommand } from './venue.js';
 
 const SPOT = 'BTC/USD';
@@ -33,6 +33,42 @@ async function anAuthServesOnlyTheAddressThatUsedItFirst() {
   for (const address of ['127.0.0.1', '127.0.0.2', '127.0.0.1']) codes.push((await tradeSocket(reader, url, expires, address)).auth.retCode);
   assert.deepEqual(codes, [0, 10004, 0]);
   assert.equal((await tradeSocket(reader, url, expires + 1, '127.0.0.2')).auth.retCode, 0);
+}
+
+/** A port that is starved objects late, which closes the connection instead. So the scene is played until the ports have been prompt. */
+async function norDoesACopyWorkAtAnotherServer() {
+  const [trader, other] = [await newTrader(309), await startWebServer()];
+  const open = async (path, address) => {
+    const socket = new WebSocket(`${other.url.replace('http', 'ws')}/v5/${path}`, { localAddress: address });
+    await once(socket, 'open');
+    return socket;
+  };
+  const exchange = (socket, ...requests) =>
+    new Promise((resolve) => {
+      const answers = [];
+      socket.on('message', (message) => answers.push(JSON.parse(message)) === requests.length && resolve(answers)).on('close', () => resolve(answers));
+      requests.forEach((request) => socket.send(JSON.stringify(request)));
+    }).finally(() => socket.terminate());
+  const cancel = () => ({ op: 'order.cancel', header: { 'X-BAPI-TIMESTAMP': Date.now() }, args: [{ category: 'spot', symbol: 'BTC-USD', orderLinkId: 'none' }] });
+  const usedAuth = async () => {
+    const expires = Date.now() + 59_000;
+    const original = await tradeSocket(trader, url, expires, '127.0.0.1');
+    original.socket.terminate();
+    assert.equal(original.auth.retCode, 0);
+    return { op: 'auth', args: authArgs(trader, expires) };
+  };
+  const codesOfTrade = async (address) => {
+    const answers = await exchange(await open('trade', address), await usedAuth(), cancel());
+    return Object.fromEntries(answers.map((answer) => [answer.op, answer.retCode]));
+  };
+  try {
+    await eventually(async () => assert.deepEqual(await codesOfTrade('127.0.0.1'), { auth: 0, 'order.cancel': 110001 }));
+    await eventually(async () => assert.deepEqual(await codesOfTrade('127.0.0.2'), { auth: 10004, 'order.cancel': 10003 }));
+    await eventually(async () => assert.equal((await exchange(await open('private', '127.0.0.1'), await usedAuth()))[0].success, true));
+    await eventually(async () => assert.equal((await exchange(await open('private', '127.0.0.2'), await usedAuth()))[0].ret_code, 10004));
+  } finally {
+    other.kill();
+  }
 }
 
 /** Its read is admitted, and then waits for the history, which wakes and goes straight past the revocation. */
@@ -108,4 +144,4 @@ async function requestsThatAreSentTogetherAreAnsweredInOrder() {
   [/^200.*"list"|^503/s, /category is missing/, /category must be/, /^400/].forEach((form, place) => assert.match(answers[place], form));
 }
 
-await play(eachClientOfAProxyHasItsOwnAllowanceAndTheOperatorSeesRefusals, requestsThatAreSentTogetherAreAnsweredInOrder, anAuthServesOnlyTheAddressThatUsedItFirst, aRevokedKeyLosesItsSocketForOrders, aRevokedKeyReadsNothingLater, anAccountsKeysLeaveRoomForEachOther, everyFrameCountsAsARequest);
+await play(eachClientOfAProxyHasItsOwnAllowanceAndTheOperatorSeesRefusals, requestsThatAreSentTogetherAreAnsweredInOrder, anAuthServesOnlyTheAddressThatUsedItFirst, norDoesACopyWorkAtAnotherServer, aRevokedKeyLosesItsSocketForOrders, aRevokedKeyReadsNothingLater, anAccountsKeysLeaveRoomForEachOther, everyFrameCountsAsARequest);

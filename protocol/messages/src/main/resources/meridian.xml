@@ -243,6 +243,7 @@
       <validValue name="HistoryLost">8</validValue>
       <validValue name="UnknownQuery">9</validValue>
       <validValue name="UnknownOrder" sinceVersion="4">10</validValue>
+      <validValue name="UsedByAnother" sinceVersion="6">11</validValue>
     </enum>
     <enum name="OrderStatus" encodingType="uint8">
       <validValue name="Resting">1</validValue>
@@ -1388,6 +1389,13 @@
     <field name="minSequence" id="2" type="int64"/>
     <field name="sessionId" id="3" type="int32"/>
     <field name="password" id="4" type="Password"/>
+  </sbe:message>
+  <sbe:message name="FirstUseQuery" id="901" sinceVersion="6" description="Refused if this port has heard of the token with another user">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="minSequence" id="2" type="int64"/>
+    <field name="token" id="3" type="int64"/>
+    <field name="user" id="4" type="int64"/>
+    <field name="share" id="5" type="int32"/>
   </sbe:message>
   <sbe:message name="QueryAnswered" id="240">
     <field name="sequence" id="1" type="int64"/>

@@ -42,7 +42,7 @@ class WebAnswersTest {
     }
 
     @Test
-    @ExpectedToFail("X32: an auth opens connections for its own address, or at another server, until it expires")
+    @ExpectedToFail("X32: an auth opens connections for its own address until it expires")
     void aCopiedAuthIsRefused() throws Exception {
         ccxt.run("copied-auth.test.js");
     }

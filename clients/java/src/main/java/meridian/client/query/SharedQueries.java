@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import meridian.client.connection.ConnectionListener;
 import meridian.client.connection.SoupReplicaConnection;
@@ -15,6 +16,7 @@ import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.protocol.Envelope;
 import meridian.protocol.TimelineName;
+import meridian.protocol.sbe.FirstUseQueryEncoder;
 import meridian.protocol.sbe.GuestQueryEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.QueryAnsweredDecoder;
@@ -41,6 +43,8 @@ public final class SharedQueries extends SoupReplicaConnection {
 
     final List<InetSocketAddress> frontEnds;
 
+    private final int ownSessionId;
+    private final String ownPassword;
     private final Executor thread;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private Replies replies = new Replies();
@@ -60,6 +64,26 @@ public final class SharedQueries extends SoupReplicaConnection {
         super(network, clock, frontEnds, sessionId, password, new ConnectionListener() {});
         this.frontEnds = frontEnds;
         this.thread = thread;
+        ownSessionId = sessionId;
+        ownPassword = password;
+    }
+
+    /**
+     * Tells the front end that a token is being used, for any thread. The result is whether it knows of another user who was first, which one of
+     * release 0.5.0 never does. It fails if there is no answer in time.
+     *
+     * @param share when the front end must forget some of this account's tokens, it takes them from the share that has most
+     */
+    public CompletableFuture<Boolean> wasUsedByAnother(long token, long user, int share, long patienceNanos) {
+        return ask(
+                        ownSessionId,
+                        ownPassword,
+                        new FirstUseQueryEncoder(),
+                        query -> query.token(token).user(user).share(share),
+                        TimelineName.NONE,
+                        0)
+                .orTimeout(patienceNanos, TimeUnit.NANOSECONDS)
+                .thenApply(answer -> answer.refusal() == RefusalReason.UsedByAnother);
     }
 
     /** For any thread. Cancelling the result withdraws the query. */

@@ -18,12 +18,16 @@ import org.agrona.collections.Int2IntCounterMap;
 
 /** A front end's port for the clients of one role, and the places on it, which all of the role's threads share. */
 public final class ClientPort {
+    /** About 50 MB when it is full. */
+    private static final int MOST_FIRST_USES = 100_000;
+
     final Node node;
     final NodeRole role;
     final Wire wire;
     final DeliveryStatus delivery;
     final HomeAddresses homes = new HomeAddresses();
     final Guesses guesses = new Guesses(homes);
+    final FirstUses firstUses = new FirstUses(MOST_FIRST_USES);
 
     final AtomicLong replayed = new AtomicLong();
 

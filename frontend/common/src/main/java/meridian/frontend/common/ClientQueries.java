@@ -11,10 +11,12 @@ import meridian.delivery.topics.WholeQuery;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.AccountQueryDecoder;
 import meridian.protocol.sbe.ApiKeysQueryDecoder;
+import meridian.protocol.sbe.FirstUseQueryDecoder;
 import meridian.protocol.sbe.MarginQueryDecoder;
 import meridian.protocol.sbe.OrderQueryDecoder;
 import meridian.protocol.sbe.OrdersQueryDecoder;
 import meridian.protocol.sbe.QueryAnsweredDecoder;
+import meridian.protocol.sbe.QueryAnsweredEncoder;
 import meridian.protocol.sbe.QueryRefusedEncoder;
 import meridian.protocol.sbe.ReferenceQueryDecoder;
 import meridian.protocol.sbe.RefusalReason;
@@ -44,6 +46,9 @@ public final class ClientQueries implements Asker {
 
         boolean isOperator();
 
+        /** See {@link ClientPort#owner}. */
+        int owner();
+
         /** @param hasAccess if not, its password has been changed or it is disabled, and nothing is sent for it */
         void onAnswered(boolean hasAccess);
     }
@@ -57,6 +62,11 @@ public final class ClientQueries implements Asker {
         @Override
         public boolean isOperator() {
             return client.isOperator();
+        }
+
+        @Override
+        public int owner() {
+            return client.owner();
         }
 
         @Override
@@ -118,6 +128,10 @@ public final class ClientQueries implements Asker {
             case OrderQueryDecoder.TEMPLATE_ID -> whole = client.decode(new OrderQueryDecoder(), request);
             case MarginQueryDecoder.TEMPLATE_ID -> whole = client.decode(new MarginQueryDecoder(), request);
             case ReferenceQueryDecoder.TEMPLATE_ID, VenueQueryDecoder.TEMPLATE_ID -> {}
+            case FirstUseQueryDecoder.TEMPLATE_ID -> {
+                answer(client.decode(new FirstUseQueryDecoder(), request), nowNanos);
+                return true;
+            }
             default -> {
                 refuse(query.queryId(), RefusalReason.UnknownQuery); // It is of a later release.
                 return true;
@@ -143,6 +157,20 @@ public final class ClientQueries implements Asker {
             refuse(query.queryId(), RefusalReason.Behind);
         }
         return !waiting;
+    }
+
+    /** The port's own memory has the answer, so it is given however far behind the replicas are. */
+    private void answer(FirstUseQueryDecoder use, long nowNanos) {
+        if (!frontEnd.port.firstUses.use(use.token(), use.user(), session.owner(), use.share(), nowNanos)) {
+            refuse(use.queryId(), RefusalReason.UsedByAnother);
+            return;
+        }
+        Packets answer = new Packets(Packets.sizeOf(QueryAnsweredEncoder.BLOCK_LENGTH));
+        answer.add(new QueryAnsweredEncoder())
+                .sequence(replicas.position())
+                .time(replicas.venueNanos())
+                .queryId(use.queryId());
+        client.send(answer);
     }
 
     @Override

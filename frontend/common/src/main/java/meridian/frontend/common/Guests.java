@@ -131,7 +131,8 @@ final class Guests {
             return isTaken;
         }
 
-        int owner() {
+        @Override
+        public int owner() {
             return ClientPort.owner(claim.sessionId(), login.verdict());
         }
 

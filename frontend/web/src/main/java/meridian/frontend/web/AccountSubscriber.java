@@ -106,8 +106,23 @@ final class AccountSubscriber extends Conversation implements AccountStream.List
         if (key != null) {
             throw Refusal.badParameter("a connection signs in once");
         }
-        key = api.keyring().verify(request, address());
-        api.streams().join(key, this);
+        Keyring.Auth auth = api.keyring().verify(request, address());
+        key = auth.key();
+        // Never inside this call, since the answer to the auth has yet to be held.
+        thread.execute(() -> follow(auth.verdict()));
+    }
+
+    private void follow(AuthWitnesses.Verdict verdict) {
+        thread.await(verdict.prompt(), (original, copied) -> {
+            if (copied == null && !isClosing()) {
+                api.streams().join(key, this);
+            }
+        });
+        thread.await(verdict.whole(), (original, copied) -> {
+            if (copied != null) {
+                onEnded(copied);
+            }
+        });
     }
 
     private List<String> permittedTopics(JsonObject request) {

@@ -95,7 +95,7 @@ record Batch(Trading trading, Keyring.Signed signed, Program program, Caller pay
         return JsonObject.of("list", names, CODES, codes);
     }
 
-    private static String digest(String text) {
+    static String digest(String text) {
         try {
             return HexFormat.of()
                     .formatHex(MessageDigest.getInstance("SHA-256").digest(text.getBytes(StandardCharsets.UTF_8)));

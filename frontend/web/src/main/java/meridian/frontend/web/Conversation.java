@@ -71,6 +71,10 @@ abstract class Conversation extends ChannelInboundHandlerAdapter {
         return program;
     }
 
+    final boolean isClosing() {
+        return isClosing;
+    }
+
     final String address() {
         return program.address();
     }

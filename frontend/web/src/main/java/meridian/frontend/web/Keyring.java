@@ -33,11 +33,15 @@ final class Keyring {
         }
     }
 
-    private final UsedAuths auths = new UsedAuths(TimeUnit.MILLISECONDS.toNanos(LONGEST_WINDOW_MILLIS));
+    /** Nothing may be done for the key before the prompt verdict. */
+    record Auth(Key key, AuthWitnesses.Verdict verdict) {}
+
+    private final UsedAuths auths;
     private final WebSettings settings;
     private final Map<ApiKey, Key> known = new ConcurrentHashMap<>();
 
-    Keyring(WebSettings settings) {
+    Keyring(WebSettings settings, AuthWitnesses witnesses) {
+        auths = new UsedAuths(TimeUnit.MILLISECONDS.toNanos(LONGEST_WINDOW_MILLIS), witnesses);
         this.settings = settings;
     }
 
@@ -61,7 +65,7 @@ final class Keyring {
     }
 
     /** For the {@code auth} of a WebSocket, whose arguments are the key, the time at which it expires, and the signature. */
-    Key verify(JsonObject auth, String address) {
+    Auth verify(JsonObject auth, String address) {
         if (!(auth.getValue("args") instanceof JsonArray args)
                 || args.size() != 3
                 || !args.stream().allMatch(String.class::isInstance)) {
@@ -74,8 +78,8 @@ final class Keyring {
         if (leftMillis <= 0 || leftMillis > LONGEST_WINDOW_MILLIS) {
             throw Refusal.outsideWindow("the signature must expire within the next " + LONGEST_WINDOW_MILLIS + " ms");
         }
-        auths.use(key.name(), args.getString(2).toLowerCase(Locale.ROOT), address, System.nanoTime());
-        return key;
+        return new Auth(
+                key, auths.use(key.name(), args.getString(2).toLowerCase(Locale.ROOT), address, System.nanoTime()));
     }
 
     /** Returns the timestamp. */

@@ -2,6 +2,7 @@ package meridian.frontend.web;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import meridian.client.query.GuestQueries;
 import meridian.client.query.QueryClient;
@@ -48,6 +49,16 @@ final class QueryPorts implements Runnable {
         SharedQueries feeds = share(thread, login.feeds());
         SharedQueries queries = login.queries().isEmpty() ? feeds : share(thread, login.queries());
         return new GuestQueries.Route(() -> areSilent() ? feeds : queries, login.networks()::get);
+    }
+
+    /** Each has a connection of its own. They are the ports for market data, which take logins while no risk replica runs. */
+    AuthWitnesses witnesses(DutyLoop thread, boolean takesKeys) {
+        List<InetSocketAddress> ports = takesKeys ? login.feeds() : List.of();
+        return new AuthWitnesses(
+                ports.stream()
+                        .<AuthWitnesses.Port>map(port -> share(thread, List.of(port))::wasUsedByAnother)
+                        .toList(),
+                CompletableFuture.delayedExecutor(AuthWitnesses.PROMPT_NANOS, TimeUnit.NANOSECONDS, Runnable::run));
     }
 
     private SharedQueries share(DutyLoop thread, List<InetSocketAddress> frontEnds) {

@@ -2,8 +2,10 @@ package meridian.frontend.web;
 
 import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +15,8 @@ import java.util.function.Function;
 /** A WebSocket that takes orders. It signs once, and each request then carries only its time. */
 final class TradeConversation extends Conversation {
     private static final int MOST_UNSENT_BYTES = 4 << 20;
+    private static final int MOST_BYTES_BEHIND_AUTH = 4 << 20;
+    private static final int BYTES_PER_MESSAGE = 64;
     private static final String ORDER = "order.";
     private static final long REVIEW_MILLIS = 5_000;
 
@@ -26,10 +30,18 @@ final class TradeConversation extends Conversation {
     /** Null until it has signed. */
     private Future<?> review;
 
-    /** Null until it has signed. */
+    /** Null until it has signed, and once its auth has been found to be a copy. */
     private Key key;
 
     private Optional<Long> lossAtAuth;
+
+    private record Received(byte[] text, long nanos) {}
+
+    /** What has come behind an auth that may yet turn out to be a copy. */
+    private final Queue<Received> behindAuth = new ArrayDeque<>(0);
+
+    private int bytesBehindAuth;
+    private boolean awaitsVerdict;
 
     /** Complete once the newest request has been sent or refused. Those that wait for a query keep their order by it. */
     private CompletableFuture<?> handedOn = CompletableFuture.completedFuture(null);
@@ -48,13 +60,24 @@ final class TradeConversation extends Conversation {
 
     @Override
     void answer(byte[] text) {
+        if (!awaitsVerdict && behindAuth.isEmpty()) {
+            answer(text, System.nanoTime());
+        } else if (bytesBehindAuth > MOST_BYTES_BEHIND_AUTH) {
+            close("wait for the answer to auth");
+        } else {
+            behindAuth.add(new Received(text, System.nanoTime()));
+            bytesBehindAuth += text.length + BYTES_PER_MESSAGE;
+        }
+    }
+
+    private void answer(byte[] text, long receivedNanos) {
         JsonObject answer = new JsonObject();
         try {
             JsonObject request = JsonText.object(text);
             String operation = String.valueOf(request.getValue("op"));
             answer.put("op", operation.equals("ping") ? "pong" : operation)
                     .put("reqId", Objects.toString(request.getValue("reqId"), ""));
-            thread.await(carryOut(operation, request), (data, refusal) -> finish(answer, data, refusal));
+            thread.await(carryOut(operation, request, receivedNanos), (data, refusal) -> finish(answer, data, refusal));
         } catch (Refusal refusal) {
             finish(answer, null, refusal);
         }
@@ -79,7 +102,7 @@ final class TradeConversation extends Conversation {
 
     /** The venue refuses a revoked key's orders by itself, so this can take its time. A revocation would have ended the key's login. */
     private void closeIfRevoked() {
-        if (!key.isLoggedIn()) {
+        if (key != null && !key.isLoggedIn()) {
             thread.await(api.queries().refuseIfRevoked(key), (valid, revoked) -> {
                 if (revoked != null) {
                     close(revoked.getMessage());
@@ -110,18 +133,49 @@ final class TradeConversation extends Conversation {
         return sent.thenCompose(Function.identity());
     }
 
-    private CompletableFuture<JsonObject> carryOut(String operation, JsonObject request) {
-        long receivedNanos = System.nanoTime();
+    private CompletableFuture<JsonObject> signIn(Keyring.Auth auth) {
+        key = auth.key();
+        lossAtAuth = api.trading().markets().newestLoss();
+        if (review == null && !isClosing()) {
+            review = thread.sockets.scheduleWithFixedDelay(
+                    this::closeIfRevoked, REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        CompletableFuture<Void> admitted = api.queries().admit(key);
+        awaitsVerdict = true;
+        thread.await(auth.verdict().prompt(), (original, copied) -> onVerdict(auth, copied != null));
+        return auth.verdict().prompt().thenCompose(original -> admitted).thenApply(valid -> new JsonObject());
+    }
+
+    private void onVerdict(Keyring.Auth auth, boolean isCopy) {
+        if (isCopy) {
+            key = null;
+        } else {
+            thread.await(auth.verdict().whole(), (original, copied) -> {
+                if (copied != null) {
+                    key = null;
+                    close(copied.getMessage());
+                }
+            });
+        }
+        awaitsVerdict = false;
+        if (!behindAuth.isEmpty()) {
+            thread.execute(this::answerThoseBehindAuth); // A line of auths must not nest.
+        }
+    }
+
+    private void answerThoseBehindAuth() {
+        while (!awaitsVerdict && !behindAuth.isEmpty()) {
+            Received next = behindAuth.remove();
+            bytesBehindAuth -= next.text().length + BYTES_PER_MESSAGE;
+            answer(next.text(), next.nanos());
+        }
+    }
+
+    private CompletableFuture<JsonObject> carryOut(String operation, JsonObject request, long receivedNanos) {
         switch (operation) {
             case "ping" -> {}
             case "auth" -> {
-                key = api.keyring().verify(request, address());
-                lossAtAuth = api.trading().markets().newestLoss();
-                if (review == null) {
-                    review = thread.sockets.scheduleWithFixedDelay(
-                            this::closeIfRevoked, REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
-                }
-                return api.queries().admit(key).thenApply(valid -> new JsonObject());
+                return signIn(api.keyring().verify(request, address()));
             }
             case "order.create", "order.amend", "order.cancel" -> {
                 if (key == null) {

@@ -13,21 +13,23 @@ import meridian.client.keys.ApiKey;
 final class UsedAuths {
     static final int MOST_PER_KEY = 1_024;
 
-    private record FirstUse(ApiKey key, String address, long nanos) {}
+    private record FirstUse(ApiKey key, String address, long nanos, AuthWitnesses.Verdict elsewhere) {}
 
     private final long lifeNanos;
+    private final AuthWitnesses witnesses;
 
     /** By signature, oldest first. */
     private final Map<String, FirstUse> uses = new LinkedHashMap<>();
 
     private final Map<ApiKey, Integer> counts = new HashMap<>();
 
-    UsedAuths(long lifeNanos) {
+    UsedAuths(long lifeNanos, AuthWitnesses witnesses) {
+        this.witnesses = witnesses;
         this.lifeNanos = lifeNanos;
     }
 
-    /** Refuses a copy from another address, and a new auth of a key that has had its share. */
-    synchronized void use(ApiKey key, String signature, String address, long nowNanos) {
+    /** Refuses a copy from another address, and a new auth of a key that has had its share. Returns what is known of its use at other servers. */
+    synchronized AuthWitnesses.Verdict use(ApiKey key, String signature, String address, long nowNanos) {
         forgetExpired(nowNanos);
         FirstUse first = uses.get(signature);
         if (first == null) {
@@ -35,10 +37,12 @@ final class UsedAuths {
                 throw Refusal.tooMany("a key may send " + MOST_PER_KEY + " different auths a minute");
             }
             counts.merge(key, 1, Integer::sum);
-            uses.put(signature, new FirstUse(key, address, nowNanos));
+            first = new FirstUse(key, address, nowNanos, witnesses.ask(key, signature, address));
+            uses.put(signature, first);
         } else if (!first.address().equals(address)) {
             throw Refusal.copiedAuth();
         }
+        return first.elsewhere();
     }
 
     private void forgetExpired(long nowNanos) {

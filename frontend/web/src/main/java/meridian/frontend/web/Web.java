@@ -79,7 +79,9 @@ public final class Web implements AutoCloseable {
 
         AcceptanceTimes accepted = new AcceptanceTimes();
         return new PrivateApi(
-                new Keyring(settings),
+                new Keyring(
+                        settings,
+                        queryPorts.witnesses(queryThread, settings.masterKey().isPresent())),
                 new Trading(markets, books, new KeySessions(gateways), queries, accepted),
                 new AccountEndpoints(markets, books, queries, history, accepted, keyThreads),
                 queries,

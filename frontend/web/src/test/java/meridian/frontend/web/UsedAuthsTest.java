@@ -2,6 +2,7 @@ package meridian.frontend.web;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import meridian.client.keys.ApiKey;
 import org.junit.jupiter.api.Test;
 
@@ -9,7 +10,7 @@ class UsedAuthsTest {
     private static final long LIFE_NANOS = 1_000;
     private static final ApiKey OWNERS = ApiKey.random(1);
 
-    private final UsedAuths auths = new UsedAuths(LIFE_NANOS);
+    private final UsedAuths auths = new UsedAuths(LIFE_NANOS, new AuthWitnesses(List.of(), Runnable::run));
 
     @Test
     void noNumberOfOtherKeysAuthsLetsACopyIn() {

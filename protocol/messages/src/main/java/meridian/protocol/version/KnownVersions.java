@@ -18,6 +18,7 @@ import meridian.protocol.sbe.DoneForOrderEncoder;
 import meridian.protocol.sbe.ExtendedOrderAcceptedEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.FeeTierReportEncoder;
+import meridian.protocol.sbe.FirstUseQueryEncoder;
 import meridian.protocol.sbe.FixOrderReportEncoder;
 import meridian.protocol.sbe.FixRequestEncoder;
 import meridian.protocol.sbe.FollowedThroughEncoder;
@@ -212,6 +213,7 @@ public final class KnownVersions {
     private static final ClusterVersion SIX = new ClusterVersion(6, 2)
             // Queries that share a connection.
             .withMessage(GuestQueryEncoder.TEMPLATE_ID)
+            .withMessage(FirstUseQueryEncoder.TEMPLATE_ID)
             // Receipts for FIX reports, and a FIX engine's clock that falls back.
             .withFields(
                     ReserveClearingNumberEncoder.TEMPLATE_ID, ReserveClearingNumberEncoder.confirmedEncodingOffset())
