@@ -474,6 +474,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1340](1340-tests-that-failed-by-chance.md) Tests that failed by chance
 - [1341](1341-a-second-reading.md) What a second reading found in the newest changes
 - [1520](1520-a-shorter-manual.md) A shorter manual
+- [1460](1460-a-memory-that-web-servers-share.md) The web servers share a memory at the ports for market data
 - [1220](1220-one-thread-and-lanes-again.md) One thread, and lanes again
 - [1221](1221-reading-ahead-for-every-interface.md) Reading ahead for every interface
 - [1240](1240-a-backstop.md) A backstop between the book and deleveraging
@@ -1098,3 +1099,4 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [WB1](bugs/WB1-a-rejected-fix-order-left-its-stops.md) A FIX order that got a session's Reject left its stops to the next order
 - [LK1](bugs/LK1-no-receipt-after-a-missed-repeat.md) No FIX receipt was kept for a minute after a repeat that was missed live
 - [DE1](bugs/DE1-a-damaged-old-entry-halted-the-leader.md) A damaged old entry halted the leader
+- [FD1](bugs/FD1-a-thread-that-caught-up-dropped-wanted-runs.md) A thread that was catching up dropped messages that a subscriber wanted
