@@ -1099,4 +1099,4 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [WB1](bugs/WB1-a-rejected-fix-order-left-its-stops.md) A FIX order that got a session's Reject left its stops to the next order
 - [LK1](bugs/LK1-no-receipt-after-a-missed-repeat.md) No FIX receipt was kept for a minute after a repeat that was missed live
 - [DE1](bugs/DE1-a-damaged-old-entry-halted-the-leader.md) A damaged old entry halted the leader
-- [FD1](bugs/FD1-a-thread-that-caught-up-dropped-wanted-runs.md) A thread that was catching up dropped messages that a subscriber wanted
+- [BG1](bugs/BG1-a-thread-that-caught-up-dropped-wanted-runs.md) A thread that was catching up dropped messages that a subscriber wanted

@@ -1,4 +1,4 @@
-# FD1: A thread that was catching up dropped messages that a subscriber wanted
+# BG1: A thread that was catching up dropped messages that a subscriber wanted
 
 Status: fixed before any release.
 
