@@ -475,6 +475,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1341](1341-a-second-reading.md) What a second reading found in the newest changes
 - [1520](1520-a-shorter-manual.md) A shorter manual
 - [1460](1460-a-memory-that-web-servers-share.md) The web servers share a memory at the ports for market data
+- [1461](1461-tags-in-mapped-files.md) Tags in mapped files
 - [1220](1220-one-thread-and-lanes-again.md) One thread, and lanes again
 - [1221](1221-reading-ahead-for-every-interface.md) Reading ahead for every interface
 - [1240](1240-a-backstop.md) A backstop between the book and deleveraging

@@ -26,7 +26,11 @@ One that is signed or dated afresh has the very bytes of a new order. To refuse 
 
 Any smaller memory gives two different pasts the same state, and must then either repeat an order or refuse a new one. A Bloom filter fills up, and in the end refuses everything. Demanding that tags rise would refuse random ones, such as UUIDs.
 
-So a remedy that keeps stock clients working can exist, but only outside the core's memory: an index of every tag on each replica's disk. The core does no I/O, so an order would have to wait for that lookup before it is applied, and the index would have to be in snapshots and backups. It has not been built, and [journal 1200](../1200-five-minutes-whatever-the-load.md#an-index-on-disk) shows that it would only move the bound.
+So a remedy that keeps stock clients working can exist, but only outside the core's memory: an index of every tag on each replica's disk. The core does no I/O, so an order would have to wait for that lookup before it is applied, and the index would have to be in snapshots and backups. [Journal 1200](../1200-five-minutes-whatever-the-load.md#an-index-on-disk) shows that it would only move the bound.
+
+## An attempt on disk
+
+The real core was run with its entries in a mapped file, and its index in memory. With about a quarter of the file cached, a tagged order took 4.7 to 6.0 µs where it takes 1.9 to 2.2, and the index still bounds the memory. It was not kept ([journal 1461](../1461-tags-in-mapped-files.md)).
 
 ## Test
 

@@ -16,6 +16,10 @@ An ended tag kept its row of 160 bytes for five minutes, and a new order was ref
 
 Ended tags take 55 bytes on pages, in room that nothing else wants, and those over five minutes old give way. A gauge, `status` and an alert warn before the places run out. [Journal 860](../860-tags-on-pages.md) has the options and the measurements.
 
+## An attempt on disk
+
+To lift the limit without a larger heap, the entries were put in a mapped file. The core then carried only 165,000 to 215,000 tagged orders a second, and everybody would have waited for the busiest accounts' reads. It was not kept ([journal 1461](../1461-tags-in-mapped-files.md)).
+
 ## Test
 
 `TagMemoryTest`, `HashIndexTest`, `TagMemoryNoteTest`, and the alert's case in `alerts.test.yml`.

@@ -35,6 +35,7 @@ final class TradeConversation extends Conversation {
 
     private Optional<Long> lossAtAuth;
 
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Received(byte[] text, long nanos) {}
 
     /** What has come behind an auth that may yet turn out to be a copy. */
