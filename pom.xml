@@ -48,8 +48,10 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- Without a limit, a starved JVM grows to a quarter of the machine rather than collect its garbage. -->
+    <test.heap>4g</test.heap>
     <!-- Agrona reaches into the JDK for unchecked memory access. -->
-    <argLine>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED --add-opens=java.base/java.util.zip=ALL-UNNAMED</argLine>
+    <argLine>--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED --add-opens=java.base/java.util.zip=ALL-UNNAMED -Xmx${test.heap} -XX:ParallelGCThreads=4</argLine>
   </properties>
 
   <dependencyManagement>
