@@ -99,7 +99,6 @@ class CatchingUpTest {
     /** The two newest runs of a book hold about 200,000 messages. */
     @Test
     void subscribersThatFallFarBehindOnABusyBookNeedNoReplay() {
-        venue.stepVenueTimeToo();
         venue.keepToRealTime();
         var frontEnds = venue.start(NodeRole.MARKETDATA, MarketData::new);
         try (Network unread = new NettyNetwork()) {

@@ -17,7 +17,6 @@ class ClockSetBackTest extends DropCopyScene {
 
     ClockSetBackTest() {
         venue.deadDesks = 1;
-        venue.stepVenueTimeToo();
         firmsTarget = Fix.ORDERS;
     }
 

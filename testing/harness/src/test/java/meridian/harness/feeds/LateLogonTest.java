@@ -57,7 +57,6 @@ class LateLogonTest extends DropCopyScene {
     @ParameterizedTest
     @ValueSource(longs = {0, 2_000, 4_000})
     void twoResetsThatWereHeldUpResetNothing(long apartMillis) {
-        venue.stepVenueTimeToo();
         firmsTarget = Fix.ORDERS;
         long sentNanos = venue.epochNanos();
         venue.run(4_000);
@@ -76,7 +75,6 @@ class LateLogonTest extends DropCopyScene {
 
     @Test
     void norDoesOneFromBeforeAClockWasSetBack() {
-        venue.stepVenueTimeToo();
         firmsTarget = Fix.ORDERS;
         long sentNanos = venue.epochNanos();
         venue.run(2_000);
@@ -90,7 +88,6 @@ class LateLogonTest extends DropCopyScene {
 
     @Test
     void anEngineWhoseClockHasBeenSetBackResetsOnceItHasShownThatItIsThere() {
-        venue.stepVenueTimeToo();
         firmsTarget = Fix.ORDERS;
         resetSentAt(venue.epochNanos() + HOURS.toNanos(1));
         firmsFrontEnd = 1;
@@ -107,7 +104,6 @@ class LateLogonTest extends DropCopyScene {
 
     @Test
     void ifItsFrontEndDiesFirstNothingHasChangedAndItResetsAgain() {
-        venue.stepVenueTimeToo();
         firmsTarget = Fix.ORDERS;
         resetSentAt(venue.epochNanos() + HOURS.toNanos(1));
         Firm first = resetSentAt(venue.epochNanos());

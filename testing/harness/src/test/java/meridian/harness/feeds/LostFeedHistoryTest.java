@@ -28,7 +28,6 @@ class LostFeedHistoryTest {
         venue.openTrader(10, 0, 1_000_000_000_000L);
         venue.openTrader(11, 0, 1_000_000_000_000L);
         venue.churn(300, 1);
-        venue.stepVenueTimeToo();
         List<InetSocketAddress> frontEnds = venue.start(NodeRole.MARKETDATA, MarketData::new);
         client = new MarketDataClient(venue, venue, frontEnds, 10, PASSWORD, subscriber);
         venue.clients.add(client);

@@ -58,7 +58,6 @@ class MarketDataTest {
         venue.openTrader(10, 0, 1_000_000_000_000L);
         venue.openTrader(11, 0, 1_000_000_000_000L);
         venue.churn(3_000, 2);
-        venue.stepVenueTimeToo();
         frontEnds = venue.start(NodeRole.MARKETDATA, MarketData::new);
         client = connect(subscriber, PASSWORD);
         venue.runUntil("the login", client::connected);
@@ -313,7 +312,6 @@ class MarketDataTest {
     @ParameterizedTest
     @CsvSource({"FENCED, 0", "FENCED, 1", "FROZEN, 0", "FROZEN, 1", "CUT_OFF, 0", "CUT_OFF, 1"})
     void aFailingReplicaDisconnectsNobodyEvenInTheMiddleOfASnapshot(ReplicaFailure failure, int victim) {
-        venue.keepToRealTime();
         for (int order = 0; order < 20_000; order++) {
             venue.place(10, 1, Side.Buy, MID - 100 - order % 500, 1);
         }

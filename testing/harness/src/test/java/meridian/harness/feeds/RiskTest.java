@@ -258,7 +258,6 @@ class RiskTest {
 
     @Test
     void riskIsCurrentForAsLongAsOneReplicaGetsItsLooksCertified() {
-        venue.stepVenueTimeToo();
         venue.replicas.get(0).certifying = false;
         venue.run(7_000);
         assertThat(venue.core.riskIsCurrent()).isTrue();

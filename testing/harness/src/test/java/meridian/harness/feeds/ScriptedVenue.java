@@ -7,6 +7,7 @@ import static meridian.harness.feeds.Listings.USD;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -23,6 +25,7 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.Duty;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
+import meridian.platform.net.BytesInTransit;
 import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.NettyNetwork;
@@ -81,6 +84,8 @@ final class ScriptedVenue implements Clock, Network {
     private static final int MAX_STEPS = 30_000;
     private static final long STEP_NANOS = 1_000_000;
     private static final long TICK_NANOS = 100 * STEP_NANOS;
+    private static final long EPOCH_AT_ZERO_NANOS =
+            TimeUnit.SECONDS.toNanos(Instant.parse("2027-01-04T09:10:00Z").getEpochSecond());
 
     final Core core = new Core(this::record);
     final List<Output> outputs = new ArrayList<>();
@@ -98,7 +103,9 @@ final class ScriptedVenue implements Clock, Network {
 
     int clientDials;
 
-    private final Network sockets = new NettyNetwork();
+    private final NettyNetwork sockets = new NettyNetwork();
+    private final BytesInTransit inTransit = new BytesInTransit(sockets);
+    private final boolean hasRealVenueTime;
     private boolean keepsToRealTime;
     private final Map<List<Object>, List<Output>> streams = new HashMap<>();
     private final UnsafeBuffer input = new UnsafeBuffer(new byte[512]);
@@ -108,9 +115,18 @@ final class ScriptedVenue implements Clock, Network {
     private long nowNanos;
     private long sequencedAtNanos;
     private long riskAliveNanos;
-    private long epochAtZeroNanos;
 
     ScriptedVenue(int instruments) {
+        this(instruments, false);
+    }
+
+    /** Other people's engines compare the venue's time with their own clocks. */
+    static ScriptedVenue withRealVenueTime(int instruments) {
+        return new ScriptedVenue(instruments, true);
+    }
+
+    private ScriptedVenue(int instruments, boolean hasRealVenueTime) {
+        this.hasRealVenueTime = hasRealVenueTime;
         byte[] credential = Credential.of(PASSWORD);
         submit(
                 RecordKind.SERVICE,
@@ -373,8 +389,8 @@ final class ScriptedVenue implements Clock, Network {
     }
 
     /**
-     * From now on no step is shorter in real time than in the venue's. A scene that fills a socket needs this, since TCP may then wait 200 ms
-     * by the real clock, and clients would take that for many seconds of silence.
+     * From now on no step is shorter in real time than in the venue's. A scene that fills a socket to another network needs this,
+     * since {@link BytesInTransit} does not see that reader.
      */
     void keepToRealTime() {
         keepsToRealTime = true;
@@ -396,6 +412,7 @@ final class ScriptedVenue implements Clock, Network {
         replicas.forEach(replica -> replica.step(nowNanos));
         frontEnds.forEach(frontEnd -> frontEnd.step(nowNanos));
         clients.forEach(client -> client.doWork(nowNanos));
+        inTransit.awaitArrival();
         return sockets.poll(Math.min(maxWaitNanos, STEP_NANOS / 10));
     }
 
@@ -433,12 +450,7 @@ final class ScriptedVenue implements Clock, Network {
 
     @Override
     public long epochNanos() {
-        return epochAtZeroNanos == 0 ? Clock.SYSTEM.epochNanos() : epochAtZeroNanos + nowNanos;
-    }
-
-    /** Otherwise venue time is the real time, as other people's engines need. */
-    void stepVenueTimeToo() {
-        epochAtZeroNanos = Clock.SYSTEM.epochNanos() - nowNanos;
+        return hasRealVenueTime ? Clock.SYSTEM.epochNanos() : EPOCH_AT_ZERO_NANOS + nowNanos;
     }
 
     private void request(int sessionId, MessageEncoderFlyweight message) {

@@ -45,7 +45,7 @@ class StockEnginesTest {
     @TempDir
     private static Path directory;
 
-    private final ScriptedVenue venue = new ScriptedVenue(1);
+    private final ScriptedVenue venue = ScriptedVenue.withRealVenueTime(1);
     private final Map<String, String> settings = new HashMap<>(Map.of("HeartBtInt", "1"));
     private final List<String> execIds = new ArrayList<>();
     private List<InetSocketAddress> frontEnds;
