@@ -52,18 +52,6 @@
     </dependency>
   </dependencies>
 
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- The search for theft makes a core for each episode, and would fill any heap with that garbage. -->
-          <argLine>@{argLine} -Xmx4g</argLine>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
-
   <profiles>
     <profile>
       <!-- See docs/core.md. -->

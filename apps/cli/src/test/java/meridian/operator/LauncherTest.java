@@ -13,10 +13,12 @@ import meridian.operator.local.Jvm;
 import meridian.operator.local.JvmKind;
 import meridian.platform.NodeConfig;
 import meridian.platform.config.ClusterFile;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The launcher reads the cluster file by itself, before there is a JVM to ask. */
+@Tag("slow")
 class LauncherTest {
     private static final Path ROOT = Path.of("../..").toAbsolutePath();
 

@@ -7,9 +7,11 @@ import java.io.StringWriter;
 import javax.xml.xpath.XPathExpressionException;
 import javax.xml.xpath.XPathFactory;
 import meridian.operator.local.Distribution;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.xml.sax.InputSource;
 
+@Tag("slow")
 class ReleaseTest {
     @Test
     void theVersionIsThatOfThePomWithTheBuildThatNodesReport() throws XPathExpressionException {

@@ -22,10 +22,12 @@ import meridian.protocol.Envelope;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The only witness has two roles, on real threads. Each checks all that it is given, and halts the node if anything is amiss. */
+@Tag("slow")
 class RoleThreadsTest {
     /** Their responses fill a ring more than twice. */
     private static final long MANY_RECORDS = 300_000;

@@ -29,6 +29,7 @@ import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.function.CheckedFunction;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A majority of Raft logs with something wrong. The venue must go on if nothing is lost, and wait if anything may be. */
 @Timeout(180)
+@Tag("slow")
 class DamagedLogTest {
     private static final int PAGE_BYTES = 4096;
 

@@ -7,11 +7,13 @@ import meridian.protocol.sbe.DiskReportDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
+@Tag("slow")
 class DiskQuorumTest {
     @Test
     void onlyVotersReportOnTheirDisksAndOnlyTheyMakeTheQuorum(@TempDir Path directory) throws Exception {

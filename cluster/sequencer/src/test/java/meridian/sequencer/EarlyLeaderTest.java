@@ -13,12 +13,14 @@ import meridian.sequencer.numbering.TimelineStart;
 import meridian.sequencer.standby.Promotion;
 import meridian.stream.log.StreamLog;
 import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A leader decides on the timeline before anything of its term is committed. Its followers' stuck disks hold it at that point. */
 @Timeout(180)
+@Tag("slow")
 class EarlyLeaderTest {
     @TempDir
     Path directory;

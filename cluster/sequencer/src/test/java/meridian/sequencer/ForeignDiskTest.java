@@ -10,12 +10,14 @@ import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.sequencer.peer.Peers;
 import meridian.stream.relay.Relay;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One sequencer is restored from the backup of an earlier cluster of the same name, whose log looks the better. */
 @Timeout(180)
+@Tag("slow")
 class ForeignDiskTest {
     private static final String RESTORED = "sequencer-3";
     private static final String LONE = "sequencer-1";

@@ -16,12 +16,14 @@ import meridian.protocol.links.RaftTakeOverEncoder;
 import meridian.protocol.links.RaftVoteWantedEncoder;
 import meridian.sequencer.peer.PeerFrame;
 import org.agrona.sbe.MessageEncoderFlyweight;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The requests that lead into Ratis, which the simulation's fuzzing cannot reach. */
 @Timeout(180)
+@Tag("slow")
 class GarbledFramesTest {
     private static final List<MessageEncoderFlyweight> RAFT = List.of(
             new RaftAppendEncoder(), new RaftVoteWantedEncoder(), new RaftTakeOverEncoder(), new OneShortEncoder());

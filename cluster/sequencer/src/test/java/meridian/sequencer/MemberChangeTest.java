@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Elections, deaths and slow disks in the middle of a change of members. */
 @Timeout(180)
+@Tag("slow")
 class MemberChangeTest {
     /** After this long a silent link has been given up, and nothing waits in it for the peer's return. */
     private static final int LINKS_GIVEN_UP_MILLIS = 1_200;

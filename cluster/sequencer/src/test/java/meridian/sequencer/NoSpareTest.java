@@ -3,6 +3,7 @@ package meridian.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -10,6 +11,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two of three sequencers are running, and still the venue has to wait. */
 @Timeout(180)
+@Tag("slow")
 class NoSpareTest {
     /** What a follower is sent at once. */
     private static final int WINDOW_ENTRIES = 1024;

@@ -7,12 +7,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An operator has read where history would end, and then the sequencer that holds it falls silent. */
 @Timeout(180)
+@Tag("slow")
 class OverrideTest {
     private static final String SURVIVOR = "sequencer-1";
     private static final List<String> LOST = List.of("sequencer-2", "sequencer-3");

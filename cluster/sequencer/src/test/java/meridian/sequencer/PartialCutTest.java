@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Map;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
+@Tag("slow")
 class PartialCutTest {
     private static final String ONE_END = "sequencer-1";
     private static final String OTHER_END = "sequencer-3";

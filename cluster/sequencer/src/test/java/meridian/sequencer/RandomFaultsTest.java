@@ -7,12 +7,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Overlapping faults on any number of members, of whom only a minority loses data. Try {@code -Drounds=100 -Dseed=N}. */
+@Tag("slow")
 class RandomFaultsTest {
     private static final int ROUNDS = Integer.getInteger("rounds", 3);
     private static final int MAX_PAUSE_MILLIS = 400;

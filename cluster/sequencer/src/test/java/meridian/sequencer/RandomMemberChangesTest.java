@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Changes of members with slow disks, which hold open windows that are otherwise milliseconds long, and an election in the
  * middle. Try {@code -Drounds=100 -Dseed=N}.
  */
+@Tag("slow")
 class RandomMemberChangesTest {
     private static final int ROUNDS = Integer.getInteger("rounds", 4);
     private static final int SEQUENCERS = 5;

@@ -3,11 +3,13 @@ package meridian.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
+@Tag("slow")
 class ReadyAfterAbsenceTest {
     /** Its disk is held, so it can be sent the few entries that it missed but cannot apply them. */
     @Test

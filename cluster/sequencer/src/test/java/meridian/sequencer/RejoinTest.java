@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import meridian.platform.node.LiveNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Members that come back with less than they had. */
 @Timeout(180)
+@Tag("slow")
 class RejoinTest {
     /** Enough for several checkpoints, so that the start of the Raft log is gone. */
     static final int PAST_COMPACTION = 20_000;

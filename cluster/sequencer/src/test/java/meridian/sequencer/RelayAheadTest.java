@@ -16,12 +16,14 @@ import meridian.platform.node.LiveNode;
 import meridian.stream.log.StreamLog;
 import meridian.stream.relay.Relay;
 import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Every sequencer that held some acknowledged requests has lost them, and a relay has not. */
 @Timeout(180)
+@Tag("slow")
 class RelayAheadTest {
     private static final String LAGGARD = "sequencer-3";
 

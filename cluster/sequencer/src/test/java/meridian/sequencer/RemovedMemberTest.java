@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import meridian.platform.node.LiveNode;
 import meridian.stream.relay.Relay;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A member that is removed while it is cut off never hears of it, and goes on taking itself for one of five. */
+@Tag("slow")
 class RemovedMemberTest {
     @Test
     void itsReturnChangesNothingForARelay(@TempDir Path directory) throws Exception {

@@ -10,12 +10,14 @@ import java.util.Map;
 import meridian.platform.node.LiveNode;
 import meridian.stream.log.StreamLog;
 import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The venue has gone on without two disks, whose logs were longer and of later terms than the survivor's. Then they turn up. */
 @Timeout(180)
+@Tag("slow")
 class ReturningDiskTest {
     private static final List<String> MEMBERS = List.of("sequencer-1", "sequencer-2", "sequencer-3");
     private static final List<String> LOST = MEMBERS.subList(0, 2);

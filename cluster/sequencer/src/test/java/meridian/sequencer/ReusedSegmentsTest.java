@@ -14,12 +14,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NoSuchElementException;
 import meridian.platform.disk.SharedDisk;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A busy Raft log goes round and round the same files. */
 @Timeout(180)
+@Tag("slow")
 class ReusedSegmentsTest {
     private static final int SAMPLE_BYTES = 4096;
 

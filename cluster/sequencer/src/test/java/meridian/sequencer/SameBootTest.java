@@ -11,12 +11,14 @@ import meridian.stream.log.StreamLog;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One of three is dead, and the process of another is restarted. */
 @Timeout(180)
+@Tag("slow")
 class SameBootTest {
     private Cluster cluster;
     private Path memory;

@@ -13,6 +13,7 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import meridian.platform.disk.OriginalMark;
 import meridian.platform.node.LiveNode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A relay that is down has the only copy of acknowledged requests. */
 @Timeout(180)
+@Tag("slow")
 class SilentRelayTest {
     private static final List<String> MEMBERS = List.of("sequencer-1", "sequencer-2", "sequencer-3");
     private static final String LAGGARD = "sequencer-3";

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A follower whose fsync does not end, on a venue so quiet that a window of bytes would hold thousands of entries. */
 @Timeout(180)
+@Tag("slow")
 class SlowDiskTest {
     /** Ratis queues this many entries for the disk by default, and then blocks its caller under the log's lock. */
     private static final int RATIS_QUEUE_ENTRIES = 4096;

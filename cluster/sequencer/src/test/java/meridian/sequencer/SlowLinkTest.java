@@ -15,12 +15,14 @@ import meridian.platform.Setting;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each member reaches the others through proxies, so that what it sends them can be held to a rate. */
 @Timeout(180)
+@Tag("slow")
 class SlowLinkTest {
     /** To each follower. The traders offer three times as much. */
     private static final int SLOW_BYTES_PER_SECOND = 3 << 20;

@@ -23,12 +23,14 @@ import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
 import meridian.stream.log.TimelinesFile;
 import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** When timelines begin, and what becomes of the disks of a branch that was given up. */
 @Timeout(180)
+@Tag("slow")
 class TimelineTest {
     private static final List<String> MEMBERS = List.of("sequencer-1", "sequencer-2", "sequencer-3");
 

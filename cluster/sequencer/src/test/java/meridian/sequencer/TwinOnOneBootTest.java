@@ -6,11 +6,13 @@ import java.nio.file.Path;
 import java.util.List;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
+@Tag("slow")
 class TwinOnOneBootTest {
     /** Its disk and its memory agree, and neither shows what its stand-in acknowledged. Nor does the other survivor's. */
     @Test

@@ -18,12 +18,14 @@ import meridian.protocol.links.OneShortEncoder;
 import meridian.sequencer.peer.PeerFrame;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The leader's machine falls silent and is replaced. But it was never switched off, and it comes back. */
 @Timeout(180)
+@Tag("slow")
 class TwinTest {
     private static final String A = "sequencer-1";
     private static final String B = "sequencer-2";

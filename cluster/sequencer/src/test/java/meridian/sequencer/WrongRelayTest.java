@@ -20,12 +20,14 @@ import meridian.stream.log.StreamLog;
 import meridian.stream.relay.Relay;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A relay's disk has another history than the sequencers'. */
 @Timeout(180)
+@Tag("slow")
 class WrongRelayTest {
     private static final String SURVIVOR = "sequencer-1";
     private static final long WRONG_TIMELINE = 66;

@@ -11,10 +11,12 @@ import meridian.platform.Setting;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
 import org.agrona.IoUtil;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The replica shares a machine with relay-1 alone, and has loaded a snapshot from far beyond that relay's last block. */
+@Tag("slow")
 class DetourTest {
     private static final long HISTORY = 500_000;
     private static final long SNAPSHOT = HISTORY - 1_050;

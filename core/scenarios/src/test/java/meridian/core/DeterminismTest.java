@@ -26,8 +26,10 @@ import meridian.core.fixture.Tape;
 import meridian.core.fixture.Trader;
 import meridian.core.store.HashSalt;
 import meridian.protocol.Credential;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class DeterminismTest {
     private static final JavaClasses CORE = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())

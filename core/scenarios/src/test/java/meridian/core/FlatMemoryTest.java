@@ -18,12 +18,14 @@ import meridian.core.fixture.Tape;
 import meridian.core.snapshot.FrozenState;
 import meridian.core.store.Store;
 import meridian.core.store.SummedSlabs;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 /** Where the state lies is fixed for a process, so this starts another, on a Java that is new enough. */
 @EnabledOnOs(OS.LINUX)
+@Tag("slow")
 class FlatMemoryTest {
     private static final int SEEDS = 8;
     private static final int RECORDS = 20_000;

@@ -14,6 +14,7 @@ import meridian.core.fixture.RiskReplicas;
 import meridian.core.fixture.Sender;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.Side;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +25,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * The real liquidators keep up at the venue's stated size, so that moves which docs/solvency.md calls harmless cost the fund nothing. Books
  * have the command line's margins, with quantities of $0.06.
  */
+@Tag("slow")
 class KeepingUpTest {
     private static final int BOOK = 1;
     private static final long WHALE_DOLLARS = 4_800_000;

@@ -21,6 +21,7 @@ import meridian.core.state.State;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Table;
 import meridian.protocol.sbe.Side;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * A replica that has loaded a snapshot must be like one that has not. The chain covers every output and the state after every
  * record, so equal chains mean equal histories. For a longer search: {@code -Dloading.firstSeed=N -Dloading.seeds=M}.
  */
+@Tag("slow")
 class LoadingChangesNothingTest {
     private static final int RECORDS = 40_000;
     /** For these, to have a row is to be open or listed, so none of their rows may ever be blank. */

@@ -23,11 +23,13 @@ import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TriggerKind;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The liquidation and the stop-losses of an account that has more orders than one record cancels. The reference model must agree on each record. */
+@Tag("slow")
 class ManyOrdersTest {
     private static final int BOOK = 1;
     private static final int OTHER_BOOK = 2;

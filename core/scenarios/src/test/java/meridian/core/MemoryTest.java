@@ -24,9 +24,11 @@ import meridian.protocol.sbe.SetVersionEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.sbe.TimelineCause;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The venue takes on nothing that its replicas' heaps could not hold (M4, K21), and forgets no transfer (K8). */
+@Tag("slow")
 class MemoryTest {
     private static final int BOOKS = 100;
     private static final int HEAP_MEGABYTES = 100;

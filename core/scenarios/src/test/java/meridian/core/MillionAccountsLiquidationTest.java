@@ -8,9 +8,11 @@ import meridian.core.fixture.RiskReplicas;
 import meridian.core.fixture.Sender;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.Side;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One real liquidator on a simulated clock, among 990,000 accounts of which 500,000 have a position. */
+@Tag("slow")
 class MillionAccountsLiquidationTest {
     private static final int ACCOUNTS = 990_000;
     private static final int PAIRS = 250_000;

@@ -19,9 +19,11 @@ import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A client sends 1,000 orders at once that would each meet 1,000 others. Whoever comes next waits for all that do, up to 3 ms each. */
+@Tag("slow")
 class SweepsTest {
     private final Exchange exchange = new Exchange(2);
     private final Trader maker = exchange.trader(SPOT, 1_000_000);

@@ -34,12 +34,14 @@ import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.version.KnownVersions;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heap of 48 MB leaves about 7 MB for tags, which is 130,000 of them. */
+@Tag("slow")
 class TagMemoryTest {
     private static final int HEAP_MEGABYTES = 48;
     private static final int OVERFLOW = 200_000;

@@ -20,9 +20,11 @@ import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Before version 6, tags keep their rows after their orders, so a steady rate of tagged orders takes a steady part of the venue's room. */
+@Tag("slow")
 class TagRateTest {
     private static final int DEFAULT_HEAP_MEGABYTES = 4_096;
     private static final int LARGER_HEAP_MEGABYTES = 5_120;

@@ -41,11 +41,13 @@ import meridian.protocol.sbe.InstrumentKind;
 import meridian.reference.generate.Feature;
 import meridian.stream.block.Timelines;
 import org.flywaydb.core.Flyway;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class LedgerTest {
     private static final int RECORDS = 40_000;
     private static final int HALF = RECORDS / 2;

@@ -28,9 +28,11 @@ import meridian.history.sql.Upkeep;
 import meridian.protocol.OutputHandler;
 import meridian.reference.generate.Feature;
 import meridian.reference.generate.SequenceGenerator;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Whatever is done to a packed database, its readers find what they would find in plain tables. */
+@Tag("slow")
 class PackedLayoutTest extends PackedScene {
     /** A generated account may have ten thousand orders. */
     private static final int MOST_PAGES = 8;

@@ -12,9 +12,11 @@ import meridian.history.sql.HistoryWriter;
 import meridian.history.sql.Sql;
 import meridian.history.sql.Upkeep;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A batch's own connection dies at a chosen moment, while those of its parts live on. */
+@Tag("slow")
 class UnfinishedBatchTest extends PackedScene {
     private static final String WAITING = "locktype = 'advisory' and objid = 1 and not granted";
 

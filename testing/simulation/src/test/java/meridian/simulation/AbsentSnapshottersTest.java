@@ -16,6 +16,7 @@ import meridian.platform.Setting;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** While no snapshotter runs, the stream is all there is to make clients' output from. */
+@Tag("slow")
 class AbsentSnapshottersTest {
 
     private final Map<Setting, Long> changed = new EnumMap<>(Setting.class);

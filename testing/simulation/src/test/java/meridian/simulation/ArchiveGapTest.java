@@ -18,12 +18,14 @@ import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Output that no archive has is made again from the stream, and the stream is kept until two archives have it. */
+@Tag("slow")
 class ArchiveGapTest {
     private Venue venue;
     private Simulation simulation;

@@ -26,10 +26,12 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Somebody needs output that has left the replicas' memory. */
+@Tag("slow")
 class BeyondMemoryTest {
     private static final int NEW_SESSION = 50;
 

@@ -15,11 +15,13 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.simulator.Fabric;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A machine comes back empty to a venue that has kept all its history, and its relay is slow to fetch that. */
+@Tag("slow")
 class EmptyMachineTest {
     private static final Set<String> ON_THE_MACHINE = Set.of("relay-2", "gateway-1", "matching-1", "orders-1");
     private static final long HISTORY = 3_000;

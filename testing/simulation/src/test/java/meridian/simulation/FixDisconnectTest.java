@@ -12,6 +12,7 @@ import meridian.protocol.sbe.AmendSessionEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +34,7 @@ import quickfix.fix44.ResendRequest;
 import quickfix.fix44.TestRequest;
 
 /** What becomes of a resting order when its FIX connection ends. */
+@Tag("slow")
 class FixDisconnectTest {
     /** It draws a cluster that has front ends for FIX. */
     private static final long SEED = 1;

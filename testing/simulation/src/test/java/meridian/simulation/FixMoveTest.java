@@ -11,10 +11,12 @@ import meridian.platform.NodeRole;
 import meridian.protocol.sbe.AmendSessionEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.simulator.Fabric;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import quickfix.field.TimeInForce;
 import quickfix.fix44.NewOrderSingle;
 
+@Tag("slow")
 class FixMoveTest {
     /** It draws a cluster that has front ends for FIX. */
     private static final long SEED = 2;

@@ -13,6 +13,7 @@ import meridian.platform.NodeRole;
 import meridian.protocol.version.KnownVersions;
 import meridian.simulator.Fabric;
 import org.agrona.CloseHelper;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import quickfix.SystemTime;
 import quickfix.field.ClOrdID;
@@ -29,6 +30,7 @@ import quickfix.fix44.NewOrderSingle;
  * An order is shed only if it leaves a desk after a second there, before its deadline half a second later, and while more than a window is
  * unanswered. Only simulated time can be relied on to hit that.
  */
+@Tag("slow")
 class FixSheddingTest {
     /** It draws a cluster that has front ends for FIX. */
     private static final long SEED = 2;

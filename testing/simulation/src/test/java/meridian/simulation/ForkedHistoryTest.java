@@ -39,6 +39,7 @@ import meridian.stream.log.StreamLog;
 import meridian.stream.relay.Relay;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -46,6 +47,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * The sequencers are restored again and again from any of their backups, so that history becomes a tree. Relays meanwhile run on,
  * are cut off, or come back with the disk of any branch. Nobody who knows the venue's timeline may hold or hand over another's block.
  */
+@Tag("slow")
 class ForkedHistoryTest {
     private static final int FAULTS = 30;
 

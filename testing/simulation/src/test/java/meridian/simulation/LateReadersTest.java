@@ -46,6 +46,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whichever hop is late, a reader has all that was sequenced 2 s ago, or has been told that it may not. */
+@org.junit.jupiter.api.Tag("slow")
 class LateReadersTest {
     private static final int BOOK = 1;
     private static final int STEP_MILLIS = 50;

@@ -31,12 +31,14 @@ import meridian.simulator.SimulatedProcess;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Relays that hear of everything late hear of the head as late, so that all behind them seems current. */
+@Tag("slow")
 class LateStreamTest {
     private static final int NEW_SESSION = 50;
 

@@ -12,9 +12,11 @@ import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("slow")
 class LostArchivesTest {
     private static final int RETENTION_SECONDS = 60;
 

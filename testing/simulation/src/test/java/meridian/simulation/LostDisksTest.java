@@ -22,6 +22,7 @@ import meridian.protocol.OutputHandler;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replicas lose their disks after history has been dropped, so that the stream alone cannot bring them back. */
+@Tag("slow")
 class LostDisksTest {
     private static final Map<String, String> REASON = Map.of("reason", "all other disks are lost");
 

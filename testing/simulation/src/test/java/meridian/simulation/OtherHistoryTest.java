@@ -24,6 +24,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * A replica comes back with files of another history. A seed gives the same history each time, so a first run makes the records
  * that a second, after an outage, goes on without. The simulation holds all that is certified or heard against the true history.
  */
+@Tag("slow")
 class OtherHistoryTest {
     private static final long SEED = 1;
     private static final long SNAPSHOT_EVERY = 100;

@@ -12,11 +12,13 @@ import meridian.platform.Setting;
 import meridian.simulator.Fabric;
 import org.agrona.CloseHelper;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A front end's new links begin a few records after its old ones have ended. */
+@Tag("slow")
 class OutputGapTest {
     private Venue venue;
     private Simulation simulation;

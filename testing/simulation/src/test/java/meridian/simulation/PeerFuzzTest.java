@@ -20,6 +20,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.net.Wire;
 import meridian.simulator.Fabric;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * frames of a working venue to spoil, and how. That reaches both ends of the stream, ingress, survey, checkpoint,
  * snapshot, hash, archive and front-end conversations. A peer that lies may well do other harm; that is what keys are for.
  */
+@Tag("slow")
 class PeerFuzzTest {
     private static final int CHOICE_BYTES = 12;
 

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * The simulation must be able to fail. Each case compiles one real class with a bug in it, and waits for the alarm.
  * A seed counts only if it passes without the bug.
  */
+@Tag("slow")
 class PlantedBugsTest {
     private static final long SEEDS = 1_000;
 

@@ -17,10 +17,12 @@ import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.simulator.Fabric;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every process stops at once, in a venue that has kept all its history, and they come back in no particular order. */
+@Tag("slow")
 class PowerCutTest {
     private static final long HISTORY = 3_000;
     private static final long RESERVE_AGE = 750;

@@ -24,12 +24,14 @@ import meridian.protocol.sbe.SetWitnessEncoder;
 import meridian.replica.snapshot.SnapshotStore;
 import meridian.simulator.Fabric;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica of the compact layout comes back by itself, promptly and without a false alarm. */
+@Tag("slow")
 class ReplicaReturnTest {
     private Venue venue;
     private Simulation simulation;

@@ -15,11 +15,13 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.simulator.Fabric;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Word of the risk replicas' lag goes through the relays and the gateway replicas to the front ends for orders. */
+@Tag("slow")
 class RiskBehindTest {
     @ParameterizedTest
     @CsvSource({"1", "2"})

@@ -12,11 +12,13 @@ import meridian.platform.Setting;
 import meridian.simulator.Fabric;
 import meridian.stream.log.StreamSize;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A shortage of disk stops input, and deletes nothing. */
+@Tag("slow")
 class ShortOfDiskTest {
     private static final long LOW = 1;
     private static final long FULL = 2;

@@ -12,9 +12,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** See docs/simulation.md. */
+@Tag("slow")
 class SimulationTest {
     private static final int THREADS = Integer.getInteger(
             "simulation.threads", Math.min(6, Runtime.getRuntime().availableProcessors()));

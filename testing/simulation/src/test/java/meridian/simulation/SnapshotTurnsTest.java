@@ -13,10 +13,12 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.simulator.Fabric;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The compact layout's two replicas for risk and snapshots, with saves that outlast the interval between snapshots. */
+@Tag("slow")
 class SnapshotTurnsTest {
     static LongStream seeds() {
         return LongStream.rangeClosed(1, 20).filter(seed -> Layout.of(seed) == Layout.COMPACT);

@@ -12,10 +12,12 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import meridian.platform.NodeRole;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** One node runs on two machines at once, as when a replaced machine comes back. Clients trade throughout. */
+@Tag("slow")
 class TwinReplicaTest {
     private Venue venue;
     private Simulation simulation;

@@ -3,9 +3,11 @@ package meridian.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("quick")
 class DemoTest {
     @Test
     void theDemoLosesNothingAndLeavesNothingBehind(@TempDir Path directory) {

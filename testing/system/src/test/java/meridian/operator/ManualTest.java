@@ -12,10 +12,12 @@ import java.util.Locale;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
 /** The manual names only pages, headings, commands and options that exist. */
+@Tag("quick")
 class ManualTest {
     private static final Path ROOT = Path.of("../..");
     private static final Path DOCS = ROOT.resolve("docs");

@@ -14,8 +14,10 @@ import java.util.Map;
 import java.util.concurrent.FutureTask;
 import meridian.platform.Daemons;
 import org.agrona.CloseHelper;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class S3PlaceTest {
     @Test
     void anUploadToAStoreThatStopsReadingFails() throws IOException {

@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class SequencerWarmUpTest {
     private static final SequencerWarmUp.Plan PLAN =
             new SequencerWarmUp.Plan(2, Duration.ofSeconds(1), Duration.ofMillis(5));

@@ -26,10 +26,12 @@ import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("slow")
 class WarmUpTest {
     /** With -Dmeridian.timed=true, which is for a run with nothing beside it, clients must be served in a warm-up of this length. */
     private static final Duration DEFAULT_WARM_UP = Duration.ofMillis(2_500);

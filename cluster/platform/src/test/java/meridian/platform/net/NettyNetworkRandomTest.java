@@ -18,6 +18,7 @@ import meridian.platform.config.FreePorts;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * frame their own bytes, and cut them anywhere. A seed fixes the dice, but not the kernel's timing.
  */
 @Timeout(60)
+@Tag("slow")
 class NettyNetworkRandomTest {
     private static final long SEEDS = Long.getLong("network.seeds", 4);
     private static final int CALLERS = 32;

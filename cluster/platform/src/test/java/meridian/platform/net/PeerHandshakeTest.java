@@ -17,12 +17,14 @@ import meridian.protocol.links.IntakeStatusDecoder;
 import meridian.protocol.links.IntakeStatusEncoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
+@Tag("slow")
 class PeerHandshakeTest {
     private static final int IPPROTO_IP = 0;
     private static final int IP_MINTTL = 21;

@@ -17,10 +17,12 @@ import meridian.protocol.Channel;
 import meridian.replica.lineage.Stamp;
 import meridian.stream.block.Timelines;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Days of output are many chunks. */
+@Tag("slow")
 class LargeArchiveTest {
     private static final long TIMELINE = 7;
     private static final long BUSY = StreamId.of(Channel.RESPONSE, 1);

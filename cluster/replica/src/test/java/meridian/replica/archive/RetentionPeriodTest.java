@@ -18,12 +18,14 @@ import jdk.jfr.consumer.RecordingFile;
 import meridian.platform.Setting;
 import meridian.platform.config.ClusterLayout;
 import meridian.replica.archive.SimulatedArchives.Reading;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Responses and reports stay for the whole period, whatever the archive's size and the room on its disk. */
+@Tag("slow")
 class RetentionPeriodTest {
     private static final int AWAY = 1;
     private static final int BUSY = 2;

@@ -12,11 +12,13 @@ import meridian.platform.node.LiveNode;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.rejoin.RejoinGuard;
 import org.agrona.CloseHelper;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
+@Tag("slow")
 class ReopeningTest {
     private static final long AMPLE_NANOS = TimeUnit.SECONDS.toNanos(6);
 

@@ -20,10 +20,12 @@ import meridian.stream.Disks;
 import meridian.stream.History;
 import meridian.stream.block.Block;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each test begins with a log whose newest segment has just been made from a spare, and so is all stale blocks. */
+@Tag("slow")
 class SegmentReuseTest {
     private static final int SEGMENT_BYTES = 1 << 20;
     private static final int MOST_SPARES = 3;

@@ -27,10 +27,12 @@ import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two keepers of the stream, which nobody reads. */
+@Tag("slow")
 class ScrubTest {
     private static final long RECORDS = 200_000;
 

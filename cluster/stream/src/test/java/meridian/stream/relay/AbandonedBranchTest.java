@@ -11,12 +11,14 @@ import meridian.stream.StreamCluster;
 import meridian.stream.block.Block;
 import meridian.stream.block.Timelines;
 import meridian.stream.log.SegmentReader;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sequencers go on in a new timeline without records that relays and replicas have had. */
+@Tag("slow")
 class AbandonedBranchTest {
     @TempDir
     Path directory;

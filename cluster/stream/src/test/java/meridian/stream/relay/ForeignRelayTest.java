@@ -7,10 +7,12 @@ import meridian.platform.node.LiveNode;
 import meridian.stream.History;
 import meridian.stream.StreamCluster;
 import meridian.stream.log.StreamLog;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Sound nodes do not follow a relay whose disk has another history, are not blamed by it, and are not taken for one. */
+@Tag("slow")
 class ForeignRelayTest {
     @TempDir
     Path directory;

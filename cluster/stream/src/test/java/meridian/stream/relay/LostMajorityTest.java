@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.stream.StreamCluster;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A relay that can get no block vouched for is not ready, and says why. */
+@Tag("slow")
 class LostMajorityTest {
     @TempDir
     Path directory;

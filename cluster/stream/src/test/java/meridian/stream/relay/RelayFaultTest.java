@@ -21,10 +21,12 @@ import meridian.stream.log.StreamLog;
 import meridian.stream.net.RelayConnection;
 import meridian.stream.net.StreamReader;
 import org.agrona.IoUtil;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Whatever happens to relays and their disks, a replica reads the true sequence, each record once. */
+@Tag("slow")
 class RelayFaultTest {
     @TempDir
     Path directory;

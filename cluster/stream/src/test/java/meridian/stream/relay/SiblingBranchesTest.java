@@ -17,6 +17,7 @@ import meridian.stream.block.Timelines;
 import meridian.stream.log.StreamLog;
 import meridian.stream.log.TimelinesFile;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * One backup was restored twice, so two timelines begin at the same number. One relay of the replica's machine has not yet noticed
  * that its sequencers are gone. The test plays both relays, and the parameter is the number of the one that is out of date.
  */
+@Tag("slow")
 class SiblingBranchesTest {
     private static final long FORK = 1_000;
     private static final Timelines ABANDONED = History.TIMELINES.then(21, FORK + 1, 10);

@@ -10,12 +10,14 @@ import meridian.stream.StreamCluster;
 import meridian.stream.block.Block;
 import meridian.stream.log.StreamLog;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only what a majority of sequencers says reaches a replica. */
+@Tag("slow")
 class VouchingTest {
     @TempDir
     Path directory;

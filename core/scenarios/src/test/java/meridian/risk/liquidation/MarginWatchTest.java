@@ -25,12 +25,14 @@ import meridian.protocol.sbe.Side;
 import meridian.reference.generate.SequenceGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.IntArrayList;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds what the role works out from its own copy against a plain scan of the core, over generated histories. */
+@Tag("slow")
 class MarginWatchTest implements Proposer {
     private static final int RECORDS = 60_000;
     private static final long PASS_NANOS = 250_000_000;

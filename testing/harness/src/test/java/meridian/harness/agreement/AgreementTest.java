@@ -27,10 +27,12 @@ import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Damages replicas of a running cluster, and looks at what clients and operators then see. */
+@Tag("slow")
 class AgreementTest {
     private static RunningVenue venue;
 

@@ -18,9 +18,11 @@ import meridian.operator.local.Layout;
 import meridian.operator.venue.Venue;
 import meridian.platform.NodeRole;
 import meridian.platform.Setting;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class ArchivedOutputTest {
     private static final int SNAPSHOT_EVERY = 1_000;
 

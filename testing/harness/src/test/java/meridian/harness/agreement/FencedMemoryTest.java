@@ -6,10 +6,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import meridian.operator.local.Layout;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One forgotten reference, in any role, would keep a whole core in memory for good. */
+@Tag("slow")
 class FencedMemoryTest {
     private static final List<String> ONE_OF_EACH_ROLE =
             List.of("matching-1", "gateway-1", "risk-1", "marketdata-1", "dropcopy-1", "snapshotter-1");

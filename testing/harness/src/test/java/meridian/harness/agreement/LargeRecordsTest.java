@@ -20,12 +20,14 @@ import meridian.platform.node.LiveNode;
 import meridian.stream.ingress.Ingress;
 import meridian.stream.ingress.SequencerClient;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Far fewer records than any limit in messages, each as large as can be. The test writes them in a gateway's place. */
 @Timeout(300)
+@Tag("slow")
 class LargeRecordsTest {
     private static final int MEGABYTE = 1 << 20;
     private static final int RETAIN_MB = 8;

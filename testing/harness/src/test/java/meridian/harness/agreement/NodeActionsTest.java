@@ -17,9 +17,11 @@ import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.NodeActionDecoder;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class NodeActionsTest {
     private static final List<String> MAJORITY = List.of("sequencer-1", "sequencer-2");
 

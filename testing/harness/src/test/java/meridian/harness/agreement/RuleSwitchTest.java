@@ -22,10 +22,12 @@ import meridian.platform.Setting;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Rules change at one number on a running cluster, whatever else goes wrong at that moment. */
+@Tag("slow")
 class RuleSwitchTest {
     private static RunningVenue venue;
 

@@ -9,10 +9,12 @@ import java.util.ArrayList;
 import java.util.List;
 import meridian.operator.local.Layout;
 import meridian.platform.Setting;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The compact layout's two replicas for risk and snapshots, on real processes. */
+@Tag("slow")
 class SnapshotTurnsTest {
     private static final List<String> BOTH = List.of("risk-1", "risk-2");
 

@@ -10,11 +10,13 @@ import java.util.stream.Stream;
 import meridian.harness.differential.Comparison;
 import meridian.harness.workload.Miniatures;
 import meridian.operator.Main;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real processes, real sessions, a dead leader, and the checker's verdict on all of it. */
+@Tag("slow")
 class BenchTest {
     /** Waits say something about the venue only when it has the machine to itself, as in the last step of .ci/run. */
     // It adds the checks of lateness, and has no gain to measure. It is off because beside other tests they failed now

@@ -9,11 +9,13 @@ import java.util.List;
 import meridian.harness.workload.Miniatures;
 import meridian.harness.workload.Workload;
 import meridian.harness.workload.WorkloadFile;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("slow")
 class CoreBenchTest {
     private static final Workload FALL = WorkloadFile.parse("""
             name = "fall"

@@ -19,9 +19,11 @@ import meridian.protocol.sbe.RejectReason;
 import meridian.reference.generate.Feature;
 import meridian.reference.generate.SequenceGenerator;
 import meridian.reference.model.Case;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** docs/checker.md has the properties for a longer search, and for repeating one seed. */
+@Tag("slow")
 class DifferentialTest {
     private static final long FIRST_SEED = Long.getLong("differential.firstSeed", 1);
     private static final long SEEDS = Long.getLong("differential.seeds", 100);

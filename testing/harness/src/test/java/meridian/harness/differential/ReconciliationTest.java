@@ -28,9 +28,11 @@ import meridian.protocol.sbe.Side;
 import meridian.reference.generate.SequenceGenerator;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Rebuilds every account from nothing but what the venue has said about it, and the listings. */
+@Tag("slow")
 class ReconciliationTest {
     private static final int SEEDS = 24;
     private static final int RECORDS_PER_SEED = 100_000;

@@ -41,12 +41,14 @@ import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Risk, market data and drop copy, with their front ends, as real processes. Each test has its own instrument and accounts. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Tag("slow")
 class FeedsClusterTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final long RICH = 1_000_000_000_000L;

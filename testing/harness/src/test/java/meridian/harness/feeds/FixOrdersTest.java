@@ -31,12 +31,14 @@ import meridian.protocol.Credential;
 import meridian.protocol.sbe.SessionKind;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Order entry by FIX, on the example venue of a real cluster. Each case has accounts of its own. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@Tag("slow")
 class FixOrdersTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final int USD = 1;

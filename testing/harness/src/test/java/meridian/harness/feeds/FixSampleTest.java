@@ -22,6 +22,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.protocol.Credential;
 import meridian.protocol.sbe.SessionKind;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quickfix.Session;
@@ -29,6 +30,7 @@ import quickfix.fix44.NewOrderSingle;
 import quickfix.fix44.TestRequest;
 
 /** The command and the settings in docs/drop-copy.md and docs/fix.md, as they stand, against a cluster with keys. */
+@Tag("slow")
 class FixSampleTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final int FIRM = 30;

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Why reports need numbers of their own (F3): the test plays a front end that dies with a Reject unread, and then the next one, which asks for it. */
+@org.junit.jupiter.api.Tag("slow")
 class LostRejectTest {
     private static final int PATIENCE_MILLIS = 40_000;
     private static final Set<Integer> TIMES_AND_CHECKSUM = Set.of(Tag.SENDING_TIME, Tag.ORIG_SENDING_TIME, 10);

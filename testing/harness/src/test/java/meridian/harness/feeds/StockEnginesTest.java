@@ -18,6 +18,7 @@ import meridian.platform.NodeRole;
 import meridian.protocol.sbe.SessionKind;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Unchanged FIX engines get every report once. They keep real time, so here the venue is stepped in real time too. */
+@Tag("slow")
 class StockEnginesTest {
     private static final int FIRM = 2;
     private static final int NEARLY_OUT_OF_NUMBERS = Integer.MAX_VALUE - 200;

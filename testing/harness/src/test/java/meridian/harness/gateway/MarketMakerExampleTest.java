@@ -22,11 +22,13 @@ import meridian.operator.venue.ExampleVenue;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.protocol.sbe.Side;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
+@Tag("slow")
 class MarketMakerExampleTest {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
     private static final int BITCOIN = 1;

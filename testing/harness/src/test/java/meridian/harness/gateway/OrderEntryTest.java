@@ -43,6 +43,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +52,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real processes and real sockets, with our client and with two that share no code with the gateway. */
 @Timeout(120)
+@Tag("slow")
 class OrderEntryTest {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
     private static final Duration WINDOW = Duration.ofMillis(1_250);

@@ -25,9 +25,11 @@ import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.OrderEntry;
 import meridian.protocol.soup.Soup;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The test plays a front end whose venue time stands still, as in an outage that it does not measure. */
+@Tag("slow")
 class PythonDeadlineTest {
     private static final long VENUE_NANOS = DAYS.toNanos(20_000);
 

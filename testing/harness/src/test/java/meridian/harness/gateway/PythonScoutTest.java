@@ -22,9 +22,11 @@ import meridian.protocol.soup.OrderEntry;
 import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The test plays two front ends. The first is cut off, and goes on sending heartbeats. */
+@Tag("slow")
 class PythonScoutTest {
     @Test
     void itAsksTheOthersWhenItIsToldToAndMovesToOneThatGivesOutcomes() throws IOException {

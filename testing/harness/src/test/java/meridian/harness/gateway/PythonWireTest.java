@@ -25,12 +25,14 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The test plays a front end for trade.py, which can be made to believe that it is on another machine. */
+@Tag("slow")
 class PythonWireTest {
     private static final String TIMELINE = "00000abcde";
     private static final String HERE = "";

@@ -14,12 +14,14 @@ import meridian.operator.Main;
 import meridian.operator.local.Distribution;
 import meridian.operator.local.Jvm;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A benchmark and the processes that it starts must agree about the time, or the load looks late (L18). */
+@Tag("slow")
 class RunClockTest {
     private static final long STEP_NANOS = SECONDS.toNanos(3_600);
     private static final long SLACK_NANOS = SECONDS.toNanos(1);

@@ -25,12 +25,14 @@ import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.config.FreePorts;
 import org.agrona.CloseHelper;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The machines are addresses on loopback, and a shell stands in for ssh. */
+@Tag("slow")
 class MachinesTest {
     private static final String WORKLOAD = """
             name = "machines"
