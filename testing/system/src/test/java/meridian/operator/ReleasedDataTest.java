@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.client.Response;
 import meridian.client.TraderClient;
@@ -31,6 +32,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ReleasedDataTest {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final long BOBS_PRICE = 5_432_100;
+    private static final Pattern SILENT_PEER =
+            Pattern.compile("at (\\d+): snapshot_unusable: .*TimeoutException: the peer did not answer");
 
     static List<Path> samples() throws IOException {
         try (Stream<Path> files = Files.list(Path.of("../../testing/upgrade/samples"))) {
@@ -58,10 +61,20 @@ class ReleasedDataTest {
             expectBobsOrderToRest(cluster);
             assertThat(Shell.succeed(directory, "hashes --replay")).contains("all that answered agree");
             for (NodeConfig node : cluster.config().nodes()) {
-                assertThat(Files.readString(cluster.process(node.name()).log()))
-                        .doesNotContain(": fence: ", ": diverged: ", "damage", "_unusable", "_unreadable");
+                expectNoBadFileIn(Files.readString(cluster.process(node.name()).log()));
             }
         }
+    }
+
+    /** A peer that is slow to answer says nothing about a snapshot, provided that the node then loads that same one. */
+    private static void expectNoBadFileIn(String log) {
+        SILENT_PEER
+                .matcher(log)
+                .results()
+                .forEach(silence ->
+                        assertThat(log.substring(silence.end())).containsPattern("following from " + silence.group(1) + "\\b"));
+        assertThat(SILENT_PEER.matcher(log).replaceAll(""))
+                .doesNotContain(": fence: ", ": diverged: ", "damage", "_unusable", "_unreadable");
     }
 
     /** The first two are from before the snapshot, so only the archive has them. */

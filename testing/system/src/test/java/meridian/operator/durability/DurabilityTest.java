@@ -70,6 +70,7 @@ class DurabilityTest {
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile());
         builder.command().addAll(0, Strace.command(strace, trace));
+        builder.command().addAll(0, List.of("setsid", "--wait")); // TracedVenue raises the share of its session.
         Process process = builder.start();
         try {
             int status = process.waitFor();

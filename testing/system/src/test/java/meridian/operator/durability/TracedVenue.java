@@ -69,11 +69,12 @@ public final class TracedVenue {
 
     /**
      * Every send of every process waits for strace's one thread, which an idle venue alone keeps half busy. With only a fair share
-     * of a busy machine, it makes each hop take seconds. Only root may do this, and anybody else needs a calm machine.
+     * of a busy machine, it makes each hop take seconds. Linux shares the processors among sessions first, so the session needs the
+     * priority too. Only root may do this, and anybody else needs a calm machine.
      */
     private static void favourTheTracer() throws IOException, InterruptedException {
         long tracer = ProcessHandle.current().parent().orElseThrow().pid();
-        new ProcessBuilder("renice", "-n", "-10", "-p", Long.toString(tracer))
+        new ProcessBuilder("sh", "-c", "renice -n -10 -p " + tracer + "; echo -12 >/proc/self/autogroup")
                 .inheritIO()
                 .start()
                 .waitFor();
