@@ -23,10 +23,12 @@ import meridian.protocol.sbe.DoneDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.version.KnownVersions;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 
 /** No record may make the core throw, lose money or leave a request without its one outcome. See docs/core.md. */
+@Tag("slow")
 class CoreFuzzTest {
     private static final int HEADER = MessageHeaderEncoder.ENCODED_LENGTH;
     private static final int OPENING_RECORDS = 2_000;

@@ -13,10 +13,12 @@ import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Tape;
 import meridian.core.fixture.Trader;
 import meridian.protocol.sbe.Side;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class DamageTest {
     private final Exchange exchange = new Exchange(2);
     private final Core core = exchange.core;

@@ -19,11 +19,13 @@ import meridian.core.fixture.Crowd;
 import meridian.core.snapshot.FrozenState;
 import meridian.core.store.CopyMemory;
 import meridian.protocol.sbe.Side;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A snapshotter's core stands still only to be copied. All encoding is done while it trades on. */
+@Tag("slow")
 class FrozenStateTest {
     private static final int RECORDS = 20_000;
     private static final int STEP = 2_000;

@@ -32,10 +32,12 @@ import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetVersionEncoder;
 import meridian.protocol.sbe.TimeInForce;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class TagsTest {
     private static final long SECOND = 1_000_000_000;
 

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A window that a break in the output has widened lets a longer queue form, in which nobody has priority. */
+@Tag("slow")
 class AfterAnOutageTest {
     private final SteppedVenue venue = new SteppedVenue();
 

@@ -3,10 +3,12 @@ package meridian.frontend.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Traders who need under a sixth of the venue go on sending while it is down for 25 s. */
+@Tag("slow")
 class BacklogOfAPowerCutTest {
     @Test
     void isAnsweredInTime() {

@@ -3,10 +3,12 @@ package meridian.frontend.orders;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Round trips between machines must not pass for a queue. The replicas carry 100 orders a millisecond. */
+@Tag("slow")
 class BelowCapacityTest {
     /** What an order takes on this stepped venue when it is idle, and has no lag. */
     private static final int HOPS_MILLIS = 5;

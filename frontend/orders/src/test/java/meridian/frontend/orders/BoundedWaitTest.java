@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import meridian.client.Response;
 import meridian.protocol.sbe.RejectReason;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sessions that keep to their windows are answered within 2 s, however little a rejection saves and whatever others send. */
+@Tag("slow")
 class BoundedWaitTest {
     private final SteppedVenue venue = new SteppedVenue();
 

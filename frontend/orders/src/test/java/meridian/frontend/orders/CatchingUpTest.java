@@ -8,11 +8,13 @@ import java.util.stream.IntStream;
 import meridian.client.Response;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A session that has been held up once gets back to normal by itself. */
+@Tag("slow")
 class CatchingUpTest {
     private static final int BUSY = 100;
 

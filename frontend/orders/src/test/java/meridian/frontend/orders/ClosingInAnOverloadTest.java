@@ -3,12 +3,14 @@ package meridian.frontend.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import meridian.protocol.sbe.RejectReason;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The venue carries 20 requests a millisecond. A close that reaches its spot book is rejected with {@code InvalidField}. */
+@Tag("slow")
 class ClosingInAnOverloadTest {
     private final SteppedVenue venue = new SteppedVenue();
 

@@ -2,9 +2,11 @@ package meridian.frontend.orders;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A flood takes paths that have not been compiled, so the venue is at first much slower than its desks have measured. */
+@Tag("slow")
 class ColdFloodTest {
     @Test
     void outcomesAreInTimeAtEightTimesAWarmVenuesCapacity() {

@@ -16,9 +16,11 @@ import meridian.protocol.soup.Notice;
 import meridian.simulator.SimulatedNetwork;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The first requests of a client that has been away, after it had placed 2,000 orders. */
+@Tag("slow")
 class ComingBackTest implements SessionListener {
     private static final int EARLIER_ORDERS = 2_000;
 

@@ -3,11 +3,13 @@ package meridian.frontend.orders;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Desks tell a queue from a longer way, in an overload too. The venue carries 20 requests a millisecond. */
+@Tag("slow")
 class DistanceTest {
     private final SteppedVenue venue = new SteppedVenue();
     private final Crowd crowd = new Crowd(venue, 300);

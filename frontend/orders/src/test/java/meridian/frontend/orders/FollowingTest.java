@@ -12,9 +12,11 @@ import meridian.client.Response;
 import meridian.platform.net.ClientNetwork;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.soup.LoginRequest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Alice and Bob are two sessions of one account. */
+@Tag("slow")
 class FollowingTest {
     private static final int READER = 77;
 

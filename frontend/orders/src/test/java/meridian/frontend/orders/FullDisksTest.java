@@ -14,8 +14,10 @@ import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetRetentionEncoder;
 import meridian.protocol.soup.Notice.Code;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class FullDisksTest {
     private static final int STAFF = 77;
 

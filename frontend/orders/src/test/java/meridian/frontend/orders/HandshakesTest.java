@@ -11,12 +11,14 @@ import java.util.stream.IntStream;
 import meridian.protocol.RecordKind;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.Soup;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Under TLS every dial is a handshake. A failover needs none, and no trouble makes anybody throw one away and make it again. */
+@Tag("slow")
 class HandshakesTest {
     /** The last of 16,000 sessions waits this long when the other front ends make 5,000 handshakes a second. */
     private static final int QUEUE_MILLIS = 3_200;

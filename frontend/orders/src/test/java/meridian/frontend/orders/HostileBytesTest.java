@@ -17,12 +17,14 @@ import meridian.protocol.soup.Notice;
 import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * The build replays these seeds. To search for more: {@code JAZZER_FUZZ=1 mvn -pl frontend/orders -am test
  * -Dtest=HostileBytesTest#NAME -Dsurefire.failIfNoSpecifiedTests=false}.
  */
+@Tag("slow")
 class HostileBytesTest {
     /** The input is packets, each after a one-byte length. They are sent once without logging in and once after. */
     @MethodSource("damagedConversations")

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.Soup;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** T3: however far a login has got when an outage begins, waiting as the protocol asks is no error. */
+@Tag("slow")
 class LoginInAnOutageTest {
     private final SteppedVenue venue = new SteppedVenue();
 

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.RejectReason;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A third of the front ends are lost at once. */
+@Tag("slow")
 class LostZoneTest {
     private static final int FRONT_ENDS = 18;
     private static final int ELECTION_MILLIS = 400;

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import meridian.client.Response;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SessionKind;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Lasting overload, where what cannot keep up is the replicas, and some are slower than others. */
+@Tag("slow")
 class OverloadTest {
     private final SteppedVenue venue = new SteppedVenue();
     private final List<LibraryClient> all = new ArrayList<>();

@@ -12,9 +12,11 @@ import java.util.stream.IntStream;
 import meridian.protocol.RecordKind;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.Soup;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A roll uses up the standbys, so a front end must serve its clients until their handshakes elsewhere are over. */
+@Tag("slow")
 class RollUnderTlsTest {
     private static final int QUEUE_MILLIS = 3_200;
 

@@ -16,11 +16,13 @@ import meridian.client.Response;
 import meridian.protocol.RecordKind;
 import meridian.protocol.soup.Notice.Code;
 import meridian.protocol.soup.Soup;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A session on a shared connection fares as one with a connection of its own, whatever its neighbours do. */
+@Tag("slow")
 class SharedConnectionTest {
     private SteppedVenue venue = new SteppedVenue();
     private Broker broker = new Broker(venue, venue.addresses());

@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a desk hears from its own machine does not show that it can hear the others. Two front ends share one here. */
+@Tag("slow")
 class SharedMachineTest {
     private static final String SHARED = "10.0.3.1";
 

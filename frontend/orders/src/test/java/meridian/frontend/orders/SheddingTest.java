@@ -20,11 +20,13 @@ import meridian.protocol.sbe.NewOrderEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Exactly what is shed or refused, and when. A close that reaches this spot book is rejected with {@code InvalidField}. */
+@Tag("slow")
 class SheddingTest {
     private SteppedVenue venue = new SteppedVenue();
 

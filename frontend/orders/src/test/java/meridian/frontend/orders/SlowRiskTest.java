@@ -9,12 +9,14 @@ import java.util.List;
 import java.util.Set;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No outcome waits for a risk replica, and yet the desks admit no more than one can follow. The other replicas carry 20 orders a millisecond. */
+@Tag("slow")
 class SlowRiskTest {
     private static final int REPORT_MILLIS = 50;
 

@@ -12,12 +12,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.client.Response;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A venue that is slow all over, and what clients do then and afterwards. */
+@Tag("slow")
 class SlowVenueTest {
     private final SteppedVenue venue = new SteppedVenue();
 

@@ -3,10 +3,12 @@ package meridian.frontend.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import meridian.platform.Setting;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Cold cores on full processors carry a thousand requests a second, which is a hundredth of what their twelve idle desks assume. */
+@Tag("slow")
 class StarvedVenueTest {
     private final SteppedVenue venue = new SteppedVenue(Setting.GATEWAY_CONNECTIONS.defaultValue(), 4);
 

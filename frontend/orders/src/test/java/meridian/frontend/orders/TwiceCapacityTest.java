@@ -5,10 +5,12 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import meridian.client.Response;
 import meridian.protocol.sbe.RejectReason;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Beyond its capacity the venue goes on executing at capacity, whatever the limit is. Each limit here is about 20 requests a millisecond. */
+@Tag("slow")
 class TwiceCapacityTest {
     private static final int CAPACITY_PER_MILLI = 20;
     private static final int OVERLOAD_MILLIS = 30_000;

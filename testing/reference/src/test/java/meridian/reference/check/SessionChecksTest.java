@@ -27,8 +27,10 @@ import meridian.reference.check.Violations.Kind;
 import meridian.reference.record.EventKind;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class SessionChecksTest extends PlantedBugs {
     private static final long SECOND = 1_000_000_000;
 

@@ -13,10 +13,12 @@ import meridian.protocol.Channel;
 import meridian.protocol.RecordKind;
 import meridian.reference.generate.SequenceGenerator;
 import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The watch passes over most accounts at most records. Here every account is looked at after every record, and both must agree. */
+@Tag("slow")
 class HealthWatchTest {
     private final Exchange exchange = new Exchange(this::onOutput);
     private final HealthWatch watch = new HealthWatch(exchange, accountId -> true);

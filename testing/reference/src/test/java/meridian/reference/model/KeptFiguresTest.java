@@ -11,11 +11,13 @@ import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.Side;
 import meridian.reference.generate.SequenceGenerator;
 import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the model keeps in order to be fast must equal what it would work out from scratch. */
+@Tag("slow")
 class KeptFiguresTest {
     private final Exchange exchange = new Exchange(this::onOutput);
     private SequenceGenerator generator;
