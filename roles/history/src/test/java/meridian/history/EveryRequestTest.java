@@ -35,10 +35,12 @@ import meridian.protocol.sbe.NewOrderDecoder;
 import meridian.reference.generate.Feature;
 import meridian.reference.generate.SequenceGenerator;
 import meridian.stream.block.Timelines;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The history of venues that use every feature at once, and send every kind of request both bare and wrapped. */
+@Tag("slow")
 class EveryRequestTest {
     private static final int RECORDS = 30_000;
     private static final GeneratedVenue VENUE = new GeneratedVenue(1, RECORDS, true, Feature.values());

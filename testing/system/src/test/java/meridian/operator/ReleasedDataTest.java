@@ -71,8 +71,8 @@ class ReleasedDataTest {
         SILENT_PEER
                 .matcher(log)
                 .results()
-                .forEach(silence ->
-                        assertThat(log.substring(silence.end())).containsPattern("following from " + silence.group(1) + "\\b"));
+                .forEach(silence -> assertThat(log.substring(silence.end()))
+                        .containsPattern("following from " + silence.group(1) + "\\b"));
         assertThat(SILENT_PEER.matcher(log).replaceAll(""))
                 .doesNotContain(": fence: ", ": diverged: ", "damage", "_unusable", "_unreadable");
     }
