@@ -1,13 +1,9 @@
 package meridian.stream.log;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,29 +11,11 @@ import java.util.Optional;
 import meridian.platform.disk.SharedDisk;
 import meridian.stream.block.Block;
 
-/**
- * A fresh copy of all that lies between the starts of two archived segments. It takes the first one's place only if it ends in
- * the digest that the second starts from, so it may come from anybody. Every method but the getters blocks on the disk.
- */
-public final class ArchiveRebuild implements AutoCloseable {
-    private final Path directory;
-    private final long firstSequence;
-    private final Segment successor;
-    private final long mostBytes;
-    private final Path draft;
-    private final Block block = new Block();
-    private FileChannel file;
-    private long nextSequence;
-    private long lastDigest;
-
+/** A copy of all that lies between the starts of two archived segments. The file that it replaces is kept. */
+public final class ArchiveRebuild extends Rebuild {
     /** @param mostBytes a longer hole is history that this node never had, or that its operator took away */
     public ArchiveRebuild(Path directory, long firstSequence, long successorsFirst, long mostBytes) throws IOException {
-        this.directory = directory;
-        this.firstSequence = firstSequence;
-        this.mostBytes = mostBytes;
-        successor = successor(directory, successorsFirst);
-        draft = directory.resolve("rebuild.partial");
-        nextSequence = firstSequence;
+        super(directory, firstSequence, successor(directory, successorsFirst), mostBytes);
         // The log may be on the same disk, and halts its node when that is full.
         File disk = directory.toFile();
         if (disk.getTotalSpace() > 0 && disk.getUsableSpace() < 3 * mostBytes) {
@@ -60,55 +38,13 @@ public final class ArchiveRebuild implements AutoCloseable {
         }
     }
 
-    public long nextSequence() {
-        return nextSequence;
-    }
-
-    public boolean isComplete() {
-        return nextSequence == successor.firstSequence();
-    }
-
-    /** Adds those of the blocks that come next, and returns whether any did. */
-    public boolean add(byte[] blocks) throws IOException {
-        int end = 0;
-        while (!isComplete() && comesNext(blocks, end)) {
-            if (file == null) {
-                file = new Segment(firstSequence, block.previousDigest()).create(draft);
-            }
-            nextSequence = block.lastSequence() + 1;
-            lastDigest = block.digest();
-            end += block.length();
-        }
-        if (end == 0) {
-            return false;
-        }
-        Segment.writeFully(file, ByteBuffer.wrap(blocks, 0, end));
-        file.force(false);
-        if (file.size() > mostBytes) {
-            throw new IOException("too much is missing");
-        }
-        return true;
-    }
-
-    private boolean comesNext(byte[] blocks, int at) {
-        return blocks.length - at >= Block.HEADER_BYTES
-                && block.wrap(blocks, at).isPlausible()
-                && blocks.length - at >= block.length()
-                && block.firstSequence() == nextSequence
-                && (file == null || block.previousDigest() == lastDigest)
-                && block.isAuthentic();
-    }
-
     /** The old file is kept aside, since it may go on beyond the start of the next. */
-    public void install() throws IOException {
-        if (lastDigest != successor.previousDigest()) {
-            throw new IOException("the copy belongs to another history");
-        }
-        Path old = Segment.path(directory, firstSequence);
+    @Override
+    void replaceOldFile() throws IOException {
+        Path old = place();
         keepAs(StreamArchive.freeNameAside(old), old);
-        SharedDisk.forceDirectory(directory);
-        Files.move(draft, old, ATOMIC_MOVE);
-        SharedDisk.forceDirectory(directory);
+        SharedDisk.forceDirectory(old.getParent());
+        moveIntoPlace();
     }
 
     /** By a second name where the file system has them, since a file with a bad sector cannot be copied. */
@@ -121,13 +57,5 @@ public final class ArchiveRebuild implements AutoCloseable {
                 bytes.transferTo(copy);
             }
         }
-    }
-
-    @Override
-    public void close() throws IOException {
-        if (file != null) {
-            file.close();
-        }
-        SharedDisk.delete(draft);
     }
 }

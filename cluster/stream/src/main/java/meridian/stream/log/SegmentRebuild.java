@@ -1,37 +1,22 @@
 package meridian.stream.log;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
-import meridian.platform.disk.SharedDisk;
 import meridian.stream.block.Block;
 
-/**
- * A fresh copy of a segment that is damaged, or older than the log's oldest. It takes its place only if it ends in the digest that the following
- * segment starts from, so it may come from anybody. Every method blocks on the disk.
- */
-public final class SegmentRebuild implements AutoCloseable {
+/** A copy of a segment of the log that is damaged, or older than the log's oldest. The log stays in service meanwhile. */
+public final class SegmentRebuild extends Rebuild {
     private final StreamLog log;
     private final boolean isOlder;
-    private long firstSequence;
-    private final Segment successor;
-    private final Path temporary;
-    private FileChannel file;
 
     private SegmentRebuild(StreamLog log, long firstSequence, Segment successor, boolean isOlder) {
+        super(log.directory(), firstSequence, successor, Long.MAX_VALUE);
         this.isOlder = isOlder;
         this.log = log;
-        this.firstSequence = firstSequence;
-        this.successor = successor;
-        this.temporary = log.directory().resolve("rebuild.partial");
     }
 
     /** Empty if the number can be read after all, or is not one that the files should hold. */
@@ -68,7 +53,7 @@ public final class SegmentRebuild implements AutoCloseable {
                 .map(oldest -> new SegmentRebuild(log, Math.max(1, oldest.firstSequence() - records), oldest, true));
     }
 
-    /** Whether it lies before the log, and so may begin with any block. */
+    @Override
     public boolean isOlder() {
         return isOlder;
     }
@@ -81,38 +66,12 @@ public final class SegmentRebuild implements AutoCloseable {
         }
     }
 
-    public long firstSequence() {
-        return firstSequence;
-    }
-
-    public long lastSequence() {
-        return successor.firstSequence() - 1;
-    }
-
-    /** Adds whole blocks, which the caller has checked to be authentic and chained to each other. */
-    public void write(byte[] blocks, int length) throws IOException {
-        if (file == null) {
-            Block first = new Block().wrap(blocks, 0);
-            if (isOlder) {
-                firstSequence = first.firstSequence();
-            } else if (first.firstSequence() != firstSequence) {
-                throw new IOException("the copy begins at " + first.firstSequence());
-            }
-            file = new Segment(firstSequence, first.previousDigest()).create(temporary);
-        }
-        Segment.writeFully(file, ByteBuffer.wrap(blocks, 0, length));
-        file.force(false);
-    }
-
-    public void install(long lastDigest) throws IOException {
-        if (lastDigest != successor.previousDigest()) {
-            throw new IOException("the copy belongs to another history");
-        }
+    @Override
+    void replaceOldFile() throws IOException {
         log.withFiles(() -> {
             if (isStillWanted(log.files().firsts())) {
-                Files.move(temporary, Segment.path(log.directory(), firstSequence), ATOMIC_MOVE);
-                SharedDisk.forceDirectory(log.directory());
-                log.files().firsts().add(firstSequence);
+                moveIntoPlace();
+                log.files().firsts().add(firstSequence());
                 log.ring().oldestSequence(log.files().firsts().first());
             }
         });
@@ -121,15 +80,7 @@ public final class SegmentRebuild implements AutoCloseable {
     /** Retention or a truncation may have overtaken us. */
     private boolean isStillWanted(NavigableSet<Long> firsts) throws IOException {
         Long before = firsts.lower(successor.firstSequence());
-        return (isOlder ? before == null : Long.valueOf(firstSequence).equals(before))
+        return (isOlder ? before == null : Long.valueOf(firstSequence()).equals(before))
                 && headerOf(log.directory(), successor.firstSequence()).equals(Optional.of(successor));
-    }
-
-    @Override
-    public void close() throws IOException {
-        if (file != null) {
-            file.close();
-        }
-        Files.deleteIfExists(temporary);
     }
 }

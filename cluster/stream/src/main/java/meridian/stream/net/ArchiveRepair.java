@@ -13,19 +13,16 @@ import meridian.protocol.links.StreamDataDecoder;
 import meridian.protocol.links.StreamFetchEncoder;
 import meridian.stream.log.ArchiveRebuild;
 import meridian.stream.log.StreamLog;
-import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 
 /**
- * Fetches one damaged stretch of the archive at a time from the other keepers of the stream, a frame at a time, and asks the next
- * of them wherever one fails. For the server's thread; files are touched in the background.
+ * Repairs the archive by asking for a frame at a time, which a peer may take from its log or from its own archive. Nobody waits for
+ * it, so it keeps to the scrub's budget. It asks the next peer wherever one fails.
  */
-final class ArchiveRepair implements AutoCloseable {
+final class ArchiveRepair extends Repair {
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MOST_SEGMENTS = 4;
 
-    private final Node node;
-    private final Network network;
     private final Path directory;
     private final ScrubBudget budget;
     private final List<InetSocketAddress> peers;
@@ -35,21 +32,12 @@ final class ArchiveRepair implements AutoCloseable {
     private int failedInARow;
     private boolean peerFailed;
     private long firstSequence;
-    private ArchiveRebuild rebuild;
-
-    /** While set, the fields but {@code peer} belong to the background. */
-    private volatile boolean diskBusy;
 
     ArchiveRepair(Node node, Network network, Path directory) {
-        this.node = node;
-        this.network = network;
+        super(node, network);
         this.directory = directory;
         budget = new ScrubBudget(node);
         peers = StreamReader.sourcesFor(node);
-    }
-
-    boolean isBusy() {
-        return diskBusy || rebuild != null;
     }
 
     /** Not while it is busy. Each attempt starts at another peer, in case one's copy is of another history. */
@@ -63,14 +51,10 @@ final class ArchiveRepair implements AutoCloseable {
         onDisk(() -> rebuild = new ArchiveRebuild(directory, first, successorsFirst, mostBytes));
     }
 
-    void poll(long nowNanos) {
-        if (diskBusy) {
-            return;
-        }
-        if (rebuild == null) {
-            close();
-        } else if (failedInARow >= peers.size()) {
-            onDisk(() -> abandon("no peer sent it"));
+    @Override
+    int fetch(long nowNanos) {
+        if (failedInARow >= peers.size()) {
+            giveUp("no peer sent it");
         } else if (peerFailed) {
             close();
             peerFailed = false;
@@ -81,6 +65,7 @@ final class ArchiveRepair implements AutoCloseable {
             }
             peer.poll(nowNanos);
         }
+        return 0;
     }
 
     private void add(byte[] blocks) throws IOException {
@@ -91,31 +76,14 @@ final class ArchiveRepair implements AutoCloseable {
         }
         if (rebuild.isComplete()) {
             rebuild.install();
-            node.admin().event("stream_archive_repaired", firstSequence, "up to " + (rebuild.nextSequence() - 1));
+            node.admin().event("stream_archive_repaired", firstSequence, "up to " + rebuild.lastSequence());
             discardRebuild();
         }
     }
 
-    private void abandon(String reason) {
+    @Override
+    void onAbandoned(String reason) {
         node.admin().event("stream_archive_unrepaired", firstSequence, reason);
-        discardRebuild();
-    }
-
-    private void discardRebuild() {
-        CloseHelper.quietClose(rebuild);
-        rebuild = null;
-    }
-
-    private void onDisk(DiskWork work) {
-        diskBusy = true;
-        node.background().execute(() -> {
-            try {
-                work.perform();
-            } catch (IOException e) {
-                abandon(e.toString());
-            }
-            diskBusy = false;
-        });
     }
 
     @Override
@@ -170,9 +138,5 @@ final class ArchiveRepair implements AutoCloseable {
         /** What it was asked stays unanswered, so that a peer which keeps hanging up runs out of time. */
         @Override
         protected void lost() {}
-    }
-
-    private interface DiskWork {
-        void perform() throws IOException;
     }
 }

@@ -3,25 +3,15 @@ package meridian.stream.net;
 import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
-import meridian.platform.disk.ScrubBudget;
-import meridian.platform.net.Network;
-import meridian.stream.block.Block;
 import meridian.stream.log.SegmentReader;
 
-/**
- * Reads the stream's archive over and over, slowly, and has whatever is damaged or missing fetched again. For the server's thread;
- * files are read in the background.
- */
-final class ArchiveScrub implements AutoCloseable {
+/** Scrubs the stream's archive, and has whatever is damaged or missing there fetched again. */
+final class ArchiveScrub extends Scrub {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long END = Long.MAX_VALUE;
 
-    private final Node node;
     private final Path directory;
-    private final ScrubBudget budget;
     private final ArchiveRepair repair;
-    private final Block block = new Block();
-    private long startedNanos;
     private long next = END;
     /** The start of the damaged file that ends at {@code next}, or 0. */
     private long toMend;
@@ -29,15 +19,10 @@ final class ArchiveScrub implements AutoCloseable {
     private long damagedInThisPass;
     private volatile long damaged;
 
-    /** While set, the fields belong to the background. */
-    private volatile boolean reading;
-
-    ArchiveScrub(Node node, Network network, Path directory) {
-        this.node = node;
+    ArchiveScrub(Node node, Path directory, ArchiveRepair repair) {
+        super(node, repair, INTERVAL_NANOS);
         this.directory = directory;
-        budget = new ScrubBudget(node);
-        repair = new ArchiveRepair(node, network, directory);
-        startedNanos = node.clock().nanoTime();
+        this.repair = repair;
         node.admin()
                 .gauge(
                         "stream_archive_damage",
@@ -45,29 +30,30 @@ final class ArchiveScrub implements AutoCloseable {
                         () -> damaged);
     }
 
-    void poll(long nowNanos) {
-        repair.poll(nowNanos);
-        if (reading || nowNanos - startedNanos < INTERVAL_NANOS || repair.isBusy()) {
-            return;
+    @Override
+    boolean reportDamage() {
+        if (toMend == 0) {
+            return false;
         }
-        if (toMend != 0) {
-            repair.mend(toMend, next);
-            toMend = 0;
-            return;
-        }
-        startedNanos = nowNanos;
-        if (next == END && budget.beginPass(nowNanos)) {
-            next = 0;
-            damagedInThisPass = 0;
-        }
-        if (next != END) {
-            reading = true;
-            node.background().execute(this::read);
-        }
+        repair.mend(toMend, next);
+        toMend = 0;
+        return true;
+    }
+
+    @Override
+    boolean isInPass() {
+        return next != END;
+    }
+
+    @Override
+    void beginPass() {
+        next = 0;
+        damagedInThisPass = 0;
     }
 
     /** A segment at a time, so that no file stays open in a directory that the operator may move. */
-    private void read() {
+    @Override
+    void read() {
         try (SegmentReader files = new SegmentReader(directory)) {
             next = next == 0 ? files.segmentAfter(0) : next;
             while (next != END && toMend == 0 && budget.hasAny(node.clock().nanoTime())) {
@@ -75,7 +61,6 @@ final class ArchiveScrub implements AutoCloseable {
             }
         }
         damaged = next == END ? damagedInThisPass : Math.max(damaged, damagedInThisPass);
-        reading = false;
     }
 
     /** Returns where the next segment begins. */

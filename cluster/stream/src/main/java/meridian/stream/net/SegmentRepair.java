@@ -1,54 +1,38 @@
 package meridian.stream.net;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.concurrent.TimeUnit;
-import meridian.platform.Duty;
 import meridian.platform.Node;
 import meridian.platform.disk.SharedDisk;
 import meridian.platform.net.Network;
 import meridian.stream.block.Block;
 import meridian.stream.log.SegmentRebuild;
 import meridian.stream.log.StreamLog;
-import org.agrona.CloseHelper;
 import org.agrona.ExpandableArrayBuffer;
 
-/** Fetches one damaged segment at a time from the other keepers of the stream, while the log stays in service. */
-final class SegmentRepair implements Duty {
+/** Repairs the log by subscribing to its peers' logs. That is quick, since readers may be waiting for the segment. */
+final class SegmentRepair extends Repair {
     private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final long LEAST_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int MOST_REST_DOUBLINGS = 8;
     private static final int USUAL_RECORD_BYTES = 64;
 
-    private final Node node;
-    private final Network network;
     private final StreamLog log;
     private final ExpandableArrayBuffer fetched = new ExpandableArrayBuffer();
     private int fetchedBytes;
-    private long lastDigest;
     private long progressNanos;
     private StreamReader reader;
     private int attempts;
     private long beganNanos;
     private long backfillDueNanos;
 
-    /** While set, the fields belong to the background. */
-    private volatile boolean diskBusy;
-
-    private SegmentRebuild rebuild;
-
     SegmentRepair(Node node, Network network, StreamLog log) {
-        this.node = node;
-        this.network = network;
+        super(node, network);
         this.log = log;
         backfillDueNanos = node.clock().nanoTime();
-    }
-
-    boolean isBusy() {
-        return diskBusy || rebuild != null;
     }
 
     /** Ignored during another repair: whoever cannot read the number keeps saying so. */
@@ -75,21 +59,14 @@ final class SegmentRepair implements Duty {
     }
 
     @Override
-    public int doWork(long nowNanos) {
-        if (diskBusy) {
-            return 0;
-        }
-        if (rebuild == null) {
-            close();
-            return 0;
-        }
+    int fetch(long nowNanos) {
         if (reader == null) {
             startFetching(rebuild.firstSequence(), nowNanos);
         } else if (rebuild.isOlder() && reader.nextSequence() == rebuild.firstSequence() && reader.gone()) {
             long oldest = reader.oldest();
             close();
             if (oldest > rebuild.lastSequence()) {
-                onDisk(() -> abandon("no peer has it"));
+                giveUp("no peer has it");
                 return 0;
             }
             startFetching(oldest, nowNanos);
@@ -105,7 +82,7 @@ final class SegmentRepair implements Duty {
             onDisk(this::write);
         } else if (nowNanos - progressNanos > GIVE_UP_NANOS) {
             close();
-            onDisk(() -> abandon("no peer sent it"));
+            giveUp("no peer sent it");
         }
         return work;
     }
@@ -122,20 +99,21 @@ final class SegmentRepair implements Duty {
     private void onBlock(Block block) {
         fetched.putBytes(fetchedBytes, block.buffer(), block.offset(), block.length());
         fetchedBytes += block.length();
-        lastDigest = block.digest();
         if (block.lastSequence() >= rebuild.lastSequence()) {
             reader.close();
         }
     }
 
     private void write() throws IOException {
-        rebuild.write(fetched.byteArray(), fetchedBytes);
+        if (fetchedBytes > 0 && !rebuild.add(fetched.byteArray(), fetchedBytes)) {
+            throw new IOException("the copy has no sound block that begins at " + rebuild.nextSequence());
+        }
         fetchedBytes = 0;
     }
 
     private void install() throws IOException {
         write();
-        rebuild.install(lastDigest);
+        rebuild.install();
         if (rebuild.isOlder()) {
             // It rests for as long as it has worked, since orders wait for this disk.
             backfillDueNanos = 2 * node.clock().nanoTime() - beganNanos;
@@ -146,30 +124,12 @@ final class SegmentRepair implements Duty {
         discardRebuild();
     }
 
-    private void abandon(String reason) {
+    @Override
+    void onAbandoned(String reason) {
         if (rebuild == null || !rebuild.isOlder()) {
             node.admin().event("stream_unrepaired", rebuild == null ? 0 : rebuild.firstSequence(), reason);
         }
         attempts++;
-        discardRebuild();
-    }
-
-    private void discardRebuild() {
-        CloseHelper.quietClose(rebuild);
-        rebuild = null;
-    }
-
-    private void onDisk(DiskWork work) {
-        diskBusy = true;
-        node.background().execute(() -> {
-            try {
-                work.perform();
-            } catch (IOException | UncheckedIOException e) {
-                abandon(e.toString());
-            }
-            diskBusy = false;
-            network.wakeUp();
-        });
     }
 
     @Override
@@ -178,9 +138,5 @@ final class SegmentRepair implements Duty {
             reader.close();
             reader = null;
         }
-    }
-
-    private interface DiskWork {
-        void perform() throws IOException;
     }
 }

@@ -2,63 +2,54 @@ package meridian.stream.net;
 
 import java.util.concurrent.TimeUnit;
 import meridian.platform.Node;
-import meridian.platform.disk.ScrubBudget;
-import meridian.stream.block.Block;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
 
-/**
- * Reads the whole log over and over, slowly, so that damage is mended while some peer still has a sound copy. For the server's
- * thread; files are read in the background.
- */
-final class SegmentScrub {
+/** Scrubs the log. It goes block by block, since orders wait for this disk. */
+final class SegmentScrub extends Scrub {
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long NONE = 0;
 
-    private final Node node;
     private final StreamLog log;
     private final SegmentRepair repair;
-    private final ScrubBudget budget;
     private final SegmentReader files;
-    private final Block block = new Block();
-    private long startedNanos;
     private long passThrough;
     private long next = 1;
     private long suspected = NONE;
     private boolean reported = true;
 
-    /** While set, the fields belong to the background. */
-    private volatile boolean reading;
-
     SegmentScrub(Node node, StreamLog log, SegmentRepair repair) {
-        this.node = node;
+        super(node, repair, INTERVAL_NANOS);
         this.log = log;
         this.repair = repair;
-        budget = new ScrubBudget(node);
         files = new SegmentReader(log.directory());
-        startedNanos = node.clock().nanoTime();
     }
 
-    void poll(long nowNanos) {
-        if (reading || nowNanos - startedNanos < INTERVAL_NANOS || repair.isBusy()) {
-            return;
+    @Override
+    boolean reportDamage() {
+        if (reported) {
+            return false;
         }
-        startedNanos = nowNanos;
-        if (!reported) {
-            reported = true;
-            repair.suspect(suspected);
-        } else if (next <= passThrough) {
-            reading = true;
-            node.background().execute(this::read);
-        } else if (budget.beginPass(nowNanos)) {
-            next = 1;
-            suspected = NONE;
-            passThrough = log.lastSequence();
-        }
+        reported = true;
+        repair.suspect(suspected);
+        return true;
+    }
+
+    @Override
+    boolean isInPass() {
+        return next <= passThrough;
+    }
+
+    @Override
+    void beginPass() {
+        next = 1;
+        suspected = NONE;
+        passThrough = log.lastSequence();
     }
 
     /** A number that fails again after its repair has had its chance is left for the next pass, with the rest of its segment. */
-    private synchronized void read() {
+    @Override
+    synchronized void read() {
         next = Math.max(next, log.oldestSequence());
         passThrough = Math.min(passThrough, log.lastSequence());
         long nowNanos = node.clock().nanoTime();
@@ -76,11 +67,12 @@ final class SegmentScrub {
         if (next > passThrough) {
             files.close();
         }
-        reading = false;
     }
 
-    synchronized void close() {
+    @Override
+    public synchronized void close() {
         passThrough = 0;
         files.close();
+        repair.close();
     }
 }
