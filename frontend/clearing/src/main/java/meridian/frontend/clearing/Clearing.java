@@ -165,7 +165,7 @@ public final class Clearing extends FrontEnd {
 
     /** Returns the token for a Logon or a reservation that may be sequenced now, or 0 if it is too soon. */
     long newToken(Engine engine, long nowNanos) {
-        return hasRoomInSequence() && engine.mayReserve(nowNanos) ? port.newToken() : ReportStream.NO_TOKEN;
+        return hasRoomInSequence() && engine.mayReserve(nowNanos) ? port.newToken() : SessionQueue.NO_TOKEN;
     }
 
     /** The core refuses it if the password or the holder of the session has changed since it was checked. */
