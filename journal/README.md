@@ -559,6 +559,11 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [TG1](bugs/TG1-tags-stopped-the-venue.md) Tags stopped the venue after a few minutes
 - [TG2](bugs/TG2-a-repeated-move-paid-twice.md) `move-funds` paid twice when it was repeated
 - [PS1](bugs/PS1-a-part-was-closed-twice.md) A take-profit and a stop-loss for one part both closed it
+- [TS1](bugs/TS1-a-refused-hold-was-carried-out-later.md) A hold that was refused was carried out later
+- [TS2](bugs/TS2-up-sent-made-up-prices-to-a-real-venue.md) `up` sent made-up prices to a real venue
+- [TS3](bugs/TS3-a-repeated-sign-up-revived-a-revoked-key.md) A repeated sign-up revived a revoked key
+- [TS4](bugs/TS4-a-paid-withdrawal-was-cancelled-after-a-loss.md) A paid withdrawal was cancelled after a loss
+- [TS5](bugs/TS5-a-reversal-was-not-shown-after-a-loss.md) A reversal was neither shown nor confirmed after a loss
 - [X36](bugs/X36-liquidation-waits-for-bids.md) Liquidation waits for bids
 - [X8](bugs/X8-a-finished-orders-web-id-can-change.md) On a nearly full venue, a restart can change a finished order's web ID
 - [KN4](bugs/KN4-a-fast-clock-let-late-fix-orders-execute.md) A fast clock let late FIX orders execute

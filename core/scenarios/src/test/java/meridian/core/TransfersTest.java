@@ -257,6 +257,24 @@ class TransfersTest {
         alice.has(DOLLARS, 900, 0);
     }
 
+    @Test
+    void aHoldOfNothingUsesUpItsReferenceUnlessTheRealOneCameFirst() {
+        withdraw(0, "hold:refused");
+        exchange.expectOperator("done");
+        withdraw(0, "hold:refused");
+        exchange.expectOperator("rejected: DuplicateReference 0");
+        withdraw(50, "hold:refused");
+        exchange.expectOperator("rejected: ReferenceConflict 0");
+        withdraw(0, "no hold");
+        exchange.expectOperator("rejected: InvalidField 0");
+
+        withdraw(50, "hold:taken");
+        exchange.expectOperator("done");
+        withdraw(0, "hold:taken");
+        exchange.expectOperator("rejected: ReferenceConflict 0");
+        alice.has(DOLLARS, 950, 0);
+    }
+
     private void withdraw(long amount, String text) {
         send.write(new WithdrawEncoder()::wrapAndApplyHeader)
                 .accountId(alice.account())

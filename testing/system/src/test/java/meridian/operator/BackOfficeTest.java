@@ -1,32 +1,23 @@
 package meridian.operator;
 
+import static meridian.operator.OfficeDesk.money;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.math.BigDecimal;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import meridian.history.sql.Database;
+import meridian.operator.OfficeDesk.Answer;
 import meridian.operator.cluster.Await;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
@@ -35,7 +26,6 @@ import meridian.operator.venue.ExampleVenue;
 import meridian.operator.venue.MasterKeyFile;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
-import meridian.platform.config.DatabaseFile;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -53,58 +43,12 @@ class BackOfficeTest {
     private static final int HOLDING = 7;
     private static final String HEADER = "kind,account,amount,asset,reference\n";
 
-    private record Answer(int status, JsonNode body) {
-        String text(String field) {
-            return body.path(field).asText();
-        }
-    }
-
-    /** A member of staff at one server. It repeats a request as the manual says. */
-    private final class Desk {
-        private final int port;
-        private final String login;
-
-        Desk(int port, String login) {
-            this.port = port;
-            this.login = login;
-        }
-
-        Answer get(String path) {
-            return call("GET", path, "unused", "");
-        }
-
-        Answer post(String path, String key, String body) {
-            return call("POST", path, key, body);
-        }
-
-        HttpRequest request(String method, String path, String key, String body) {
-            return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v1" + path))
-                    .header(
-                            "Authorization",
-                            "Basic " + Base64.getEncoder().encodeToString(login.getBytes(StandardCharsets.UTF_8)))
-                    .header("Idempotency-Key", key)
-                    .method(method, HttpRequest.BodyPublishers.ofString(body))
-                    .build();
-        }
-
-        Answer call(String method, String path, String key, String body) {
-            HttpRequest request = request(method, path, key, body);
-            return Await.found(
-                    path,
-                    PATIENCE,
-                    "it is unavailable",
-                    () -> Optional.of(send(request))
-                            .filter(answer -> answer.status() != 503 && answer.status() != 429));
-        }
-    }
-
-    private final HttpClient http = HttpClient.newHttpClient();
     private final List<OfficeServer> servers = new ArrayList<>();
     private Path home;
     private LocalCluster cluster;
     private int firstPort;
-    private Desk first;
-    private Desk second;
+    private OfficeDesk first;
+    private OfficeDesk second;
 
     @BeforeAll
     void start(@TempDir Path directory) {
@@ -125,8 +69,8 @@ class BackOfficeTest {
         succeed("open-account " + HOLDING);
         succeed("kill-switch " + HOLDING);
         firstPort = serve(HOLDING);
-        first = new Desk(firstPort, staff(40, "custody,members"));
-        second = new Desk(serve(HOLDING), staff(41, "custody,members"));
+        first = new OfficeDesk(firstPort, staff(40, "custody,members"));
+        second = new OfficeDesk(serve(HOLDING), staff(41, "custody,members"));
     }
 
     @AfterAll
@@ -161,8 +105,8 @@ class BackOfficeTest {
     void staffCanDoOnlyWhatTheirRolesAllow() {
         int account = signUp("cat", "10");
         first.post("/withdrawals", "cat-out", money(account, "4"));
-        Desk custodian = new Desk(firstPort, staff(42, "custody"));
-        Desk registrar = new Desk(firstPort, staff(43, "members"));
+        OfficeDesk custodian = new OfficeDesk(firstPort, staff(42, "custody"));
+        OfficeDesk registrar = new OfficeDesk(firstPort, staff(43, "members"));
 
         assertThat(custodian.post("/accounts", "cat", "{}").status())
                 .as("a repeat has the secret")
@@ -171,8 +115,9 @@ class BackOfficeTest {
                 .isEqualTo(403);
         assertThat(registrar.post("/withdrawals/cat-out/approve", "x", "").status())
                 .isEqualTo(403);
-        assertThat(new Desk(firstPort, "40:wrong").get("/events").status()).isEqualTo(401);
-        assertThat(new Desk(firstPort, "11:" + cluster.passwords().of(11))
+        assertThat(new OfficeDesk(firstPort, "40:wrong").get("/events").status())
+                .isEqualTo(401);
+        assertThat(new OfficeDesk(firstPort, "11:" + cluster.passwords().of(11))
                         .get("/events")
                         .status())
                 .isEqualTo(403);
@@ -231,6 +176,23 @@ class BackOfficeTest {
     }
 
     @Test
+    void aLateCopyOfAHoldThatWasRefusedHoldsNothing() {
+        int account = signUp("lea", "10");
+        assertThat(first.post("/withdrawals", "lea-out", money(account, "15")).text("code"))
+                .isEqualTo("InsufficientFunds");
+        first.post("/deposits", "lea-more", money(account, "10"));
+
+        Answer late = second.post("/withdrawals", "lea-out", money(account, "15"));
+
+        assertThat(List.of(late.status(), late.text("code"))).containsExactly(422, "AlreadyRefused");
+        assertThat(second.get("/withdrawals/lea-out").status()).isEqualTo(404);
+        assertThat(succeed("reference lea-out")).contains("a hold that was refused");
+        assertThat(balance(account)).isEqualByComparingTo("20");
+        assertThat(eventsSoFar())
+                .noneMatch(event -> event.path("reference").asText().contains("lea-out"));
+    }
+
+    @Test
     void aWithdrawalIsBookedOnceByWhicheverWayItComes() throws IOException {
         int account = signUp("hal", "10");
         first.post("/withdrawals", "hal-1", money(account, "3"));
@@ -250,9 +212,9 @@ class BackOfficeTest {
     @Test
     void nothingIsHeldInAnAccountThatCanTrade() {
         int account = signUp("ida", "10");
-        Desk misled = new Desk(serve(ExampleVenue.BOB), staff(45, "custody"));
+        OfficeDesk misled = new OfficeDesk(serve(ExampleVenue.BOB), staff(45, "custody"));
 
-        assertThat(send(misled.request("POST", "/withdrawals", "ida-out", money(account, "1")))
+        assertThat(OfficeDesk.send(misled.request("POST", "/withdrawals", "ida-out", money(account, "1")))
                         .text("message"))
                 .contains("kill-switch");
         assertThat(balance(account)).isEqualByComparingTo("10");
@@ -324,7 +286,8 @@ class BackOfficeTest {
         String execution = fill.get("execution").asText();
         String path = "/executions/" + execution + "/bust";
         String which = "{\"sequence\":" + fill.get("sequence") + ",\"account\":%d}";
-        Desk administrator = new Desk(firstPort, "47:" + cluster.passwords().of(47));
+        OfficeDesk administrator =
+                new OfficeDesk(firstPort, "47:" + cluster.passwords().of(47));
 
         assertThat(first.post(path, "x", which.formatted(account)).status()).isEqualTo(403);
         assertThat(administrator.post(path, "x", which.formatted(HOLDING)).status())
@@ -422,7 +385,7 @@ class BackOfficeTest {
         return events;
     }
 
-    private static String read(Desk desk, String after, List<JsonNode> events) {
+    private static String read(OfficeDesk desk, String after, List<JsonNode> events) {
         Answer page = desk.get("/events?limit=7&wait=1" + after);
         page.body().get("events").forEach(events::add);
         return page.text("next");
@@ -454,37 +417,19 @@ class BackOfficeTest {
         return new BigDecimal(body.at("/balances/0/balance").asText("0"));
     }
 
-    private static String money(int account, String amount) {
-        return "{\"account\":%d,\"asset\":\"USD\",\"amount\":\"%s\"}".formatted(account, amount);
-    }
-
     private Shell.Result load(String command, String text) throws IOException {
         return Shell.on(cluster.directory(), "load-" + command + " " + Files.writeString(home.resolve("a.csv"), text));
     }
 
     private int serve(int holdingAccountId) {
-        OfficeServer server = new OfficeServer(
-                cluster.cluster(),
-                MasterKeyFile.beside(cluster.clusterFile()).read(),
-                holdingAccountId,
-                Optional.of(Database.of(DatabaseFile.read(DatabaseFile.beside(cluster.clusterFile())))));
+        OfficeServer server = OfficeDesk.serverOf(cluster, holdingAccountId);
         servers.add(server);
-        return server.start(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Optional.empty());
+        return OfficeDesk.start(server);
     }
 
     private String staff(int sessionId, String roles) {
         succeed("open-session " + sessionId + " --kind operator --roles " + roles);
         return sessionId + ":" + cluster.passwords().of(sessionId);
-    }
-
-    private Answer send(HttpRequest request) {
-        HttpResponse<String> response =
-                http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
-        try {
-            return new Answer(response.statusCode(), new ObjectMapper().readTree(response.body()));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private String succeed(String command) {

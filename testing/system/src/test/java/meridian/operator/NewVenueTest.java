@@ -70,6 +70,10 @@ class NewVenueTest {
         assertThat(String.join("\n", outputs))
                 .containsPattern("long 0\\.[1-9] at 5x")
                 .contains("\"state\":\"approved\"", "no difference");
+        assertThat(Shell.succeed(venue(), "up")).doesNotContain("funded traders");
+        try (LocalCluster cluster = LocalCluster.attach(venue(), any -> Launch.supervised())) {
+            assertThat(cluster.indexFeed().launch()).as("the simulated prices").isEmpty();
+        }
     }
 
     private void follow(String line) throws IOException {

@@ -79,10 +79,18 @@ public record Booking(TransferKind kind, int accountId, Asset asset, long atoms,
                 };
     }
 
+    /** Whether it only uses up the reference of a hold that was refused. */
+    static boolean isClosing(Transfer transfer) {
+        return transfer.kind() == TransferKind.Withdrawal && transfer.amount() == 0;
+    }
+
     /** What a reference has done, in words. */
     public static String describe(Transfer transfer, Catalogue catalogue) {
         if (transfer.kind() == TransferKind.Unknown) {
             return MIGRATED;
+        }
+        if (isClosing(transfer)) {
+            return "a hold that was refused, and moved nothing";
         }
         String money =
                 transfer.kind() == TransferKind.Bust ? "" : catalogue.money(transfer.assetId(), transfer.amount());

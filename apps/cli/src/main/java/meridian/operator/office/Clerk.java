@@ -1,6 +1,7 @@
 package meridian.operator.office;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -21,6 +22,7 @@ import meridian.client.query.QueryClient;
 import meridian.client.query.QueryException;
 import meridian.client.query.ReferenceData.Asset;
 import meridian.client.query.SessionTerms;
+import meridian.client.query.VenueTimelines.Timeline;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.venue.Catalogue;
@@ -100,6 +102,20 @@ public final class Clerk implements AutoCloseable {
 
     public Optional<SessionTerms> session(int sessionId) {
         return query(client -> Venue.termsOf(client, sessionId));
+    }
+
+    public int highestAccountId() {
+        return query(QueryClient::venue).highestAccountId();
+    }
+
+    /** The timelines that began where records may have been lost, oldest first. */
+    public List<Timeline> losses() {
+        int anyAccount = highestAccountId(); // The reference data has the timelines too, but is far longer.
+        return query(client -> anyAccount == 0 ? client.reference().timelines() : client.timelines(anyAccount))
+                .all()
+                .stream()
+                .filter(Timeline::followsALoss)
+                .toList();
     }
 
     public Asset asset(String symbol) {

@@ -20,7 +20,8 @@ public final class Corrections {
 
     public static Reversal reverse(Clerk clerk, String reference) {
         long number = References.of(Withdrawals.requireNotReserved(reference));
-        boolean isNew = isNew(clerk, clerk.attempt(operator -> operator.reverseDeposit(reference)));
+        boolean isNew = isYetToBeMade(clerk, ReferenceText.ofReversal(number))
+                && isNew(clerk, clerk.attempt(operator -> operator.reverseDeposit(reference)));
         return new Reversal(
                 transfer(clerk, number),
                 transfer(clerk, ReferenceText.ofReversal(number)).amount(),
@@ -29,9 +30,7 @@ public final class Corrections {
 
     /** Returns false if it had been busted before. */
     public static boolean bust(Clerk clerk, Execution trade) {
-        // A repeat must succeed even where a new bust could not, as on a book that has since been delisted.
-        return clerk.query(client -> client.transfer(ReferenceText.ofBust(trade.id())))
-                        .isEmpty()
+        return isYetToBeMade(clerk, ReferenceText.ofBust(trade.id()))
                 && isNew(
                         clerk,
                         clerk.attempt(operator -> operator.bustTrade(terms -> terms.executionId(trade.id())
@@ -43,6 +42,11 @@ public final class Corrections {
                                 .buyerFee(trade.buyer().fee())
                                 .sellerId(trade.seller().accountId())
                                 .sellerFee(trade.seller().fee()))));
+    }
+
+    /** A repeat must succeed even where a new correction could not, as after a loss or on a book that has since been delisted. */
+    private static boolean isYetToBeMade(Clerk clerk, long number) {
+        return clerk.query(client -> client.transfer(number)).isEmpty();
     }
 
     private static Transfer transfer(Clerk clerk, long number) {

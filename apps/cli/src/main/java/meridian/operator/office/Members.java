@@ -12,8 +12,8 @@ import java.util.stream.IntStream;
 import meridian.client.Response;
 import meridian.client.keys.ApiKey;
 import meridian.client.keys.MasterKey;
-import meridian.client.query.QueryClient;
 import meridian.client.query.SessionTerms;
+import meridian.client.query.VenueTimelines.Timeline;
 import meridian.protocol.ReferenceText;
 import meridian.protocol.sbe.RejectReason;
 
@@ -49,20 +49,22 @@ public final class Members {
 
     /** If it is interrupted, it can leave an empty account that has no session and that nobody is told of. */
     public Issued openAccount(Clerk clerk, String idempotencyKey, NewAccount account, Terms terms) {
-        return issue(clerk, "account " + idempotencyKey, () -> openUnusedAccount(clerk, account), terms);
+        List<Timeline> losses = clerk.losses();
+        String request = dated(clerk, "account " + idempotencyKey, losses);
+        return issue(clerk, request, () -> openUnusedAccount(clerk, account, losses), terms);
     }
 
     /** After a loss of records, only the caller knows which numbers have been given out. An API key that nobody has marks that it has said. */
     public void goOnAbove(Clerk clerk, int highestGiven) {
         NewAccount empty = new NewAccount(0, 0, 1, 0);
         IntSupplier next = () -> openNextAccount(clerk, empty, highestGiven);
-        int opened = highestAccountId(clerk) <= highestGiven ? next.getAsInt() : 0;
-        newestLoss(clerk)
+        int opened = clerk.highestAccountId() <= highestGiven ? next.getAsInt() : 0;
+        newest(clerk.losses())
                 .ifPresent(mark -> issue(clerk, mark, opened == 0 ? next : () -> opened, new Terms(true, 1, 1)));
     }
 
-    private int openUnusedAccount(Clerk clerk, NewAccount account) {
-        Optional<String> loss = newestLoss(clerk).filter(mark -> !mark.equals(answeredLoss));
+    private int openUnusedAccount(Clerk clerk, NewAccount account, List<Timeline> losses) {
+        Optional<String> loss = newest(losses).filter(mark -> !mark.equals(answeredLoss));
         if (loss.isPresent()) {
             if (!hasIssued(clerk, loss.get())) {
                 throw new Refusal(
@@ -77,11 +79,8 @@ public final class Members {
     }
 
     /** As the request for the key that marks it. */
-    private static Optional<String> newestLoss(Clerk clerk) {
-        int anyAccount = highestAccountId(clerk); // The reference data has the timelines too, but is far longer.
-        return clerk.query(client -> anyAccount == 0 ? client.reference().timelines() : client.timelines(anyAccount))
-                .newestAfterLoss()
-                .map(timeline -> "loss " + timeline.name());
+    private static Optional<String> newest(List<Timeline> losses) {
+        return losses.stream().reduce((earlier, later) -> later).map(timeline -> "loss " + timeline.name());
     }
 
     private static boolean hasIssued(Clerk clerk, String request) {
@@ -92,12 +91,21 @@ public final class Members {
                 .anyMatch(there -> there.orElseThrow().key().nonce() == nonce);
     }
 
-    private static int highestAccountId(Clerk clerk) {
-        return clerk.query(QueryClient::venue).highestAccountId();
+    /** A key that was lost may have leaked and been revoked, so its request makes another after the loss. No idempotency key has a tab. */
+    private static String dated(Clerk clerk, String request, List<Timeline> losses) {
+        String dated = request;
+        for (Timeline loss : losses) {
+            if (hasIssued(clerk, dated)) {
+                break;
+            }
+            dated = request + "\t" + loss.name();
+        }
+        return dated;
     }
 
     public Issued openKey(Clerk clerk, String idempotencyKey, int accountId, Terms terms) {
-        return issue(clerk, "key " + accountId + " " + idempotencyKey, () -> accountId, terms);
+        String request = dated(clerk, "key " + accountId + " " + idempotencyKey, clerk.losses());
+        return issue(clerk, request, () -> accountId, terms);
     }
 
     private Issued issue(Clerk clerk, String request, IntSupplier account, Terms terms) {
@@ -162,7 +170,7 @@ public final class Members {
     private synchronized int openNextAccount(Clerk clerk, NewAccount account, int above) {
         for (int attempt = 0; attempt < MOST_TRIES; attempt++) {
             // The holding account may be yet to be opened.
-            int highest = Math.max(Math.max(above, holdingAccountId), highestAccountId(clerk));
+            int highest = Math.max(Math.max(above, holdingAccountId), clerk.highestAccountId());
             int accountId = highest < NewAccount.HIGHEST_ID
                     ? highest + 1
                     : ThreadLocalRandom.current().nextInt(1, NewAccount.HIGHEST_ID);

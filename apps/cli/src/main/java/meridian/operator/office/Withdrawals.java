@@ -3,6 +3,7 @@ package meridian.operator.office;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import meridian.client.Response;
 import meridian.client.query.QueryClient;
 import meridian.client.query.QueryException;
 import meridian.client.query.ReferenceData.Asset;
@@ -22,6 +23,8 @@ public record Withdrawals(int holdingAccountId) {
     public static final int LONGEST_REFERENCE = 100;
 
     private static final Pattern OWN_REFERENCE = Pattern.compile("hold:.*|(held|end|void):[0-9]{6}:.*");
+
+    private static final String ALREADY_REFUSED = "AlreadyRefused";
 
     public enum State {
         /** The money has left the customer's account, and has yet to reach the holding account. */
@@ -55,7 +58,7 @@ public record Withdrawals(int holdingAccountId) {
     /** Returns false if it had been held before. It may have been decided since. */
     public boolean hold(Clerk clerk, Withdrawal withdrawal) {
         requireHoldingAccount(clerk);
-        boolean isNew = clerk.carryOut(withdrawal.debit());
+        boolean isNew = debit(clerk, withdrawal.debit());
         try {
             park(clerk, withdrawal);
         } catch (Refusal e) {
@@ -64,6 +67,38 @@ public record Withdrawals(int holdingAccountId) {
         }
         requireNotPaid(clerk, withdrawal);
         return isNew;
+    }
+
+    /** An earlier copy may be stuck at another server, so no refusal is given until the reference is closed to that copy too. */
+    private static boolean debit(Clerk clerk, Booking debit) {
+        try {
+            return debitUnlessClosed(clerk, debit);
+        } catch (Refusal refusal) {
+            if (refusal.httpStatus != 422 || refusal.code.equals(ALREADY_REFUSED)) {
+                throw refusal;
+            }
+            Booking closing = new Booking(debit.kind(), debit.accountId(), debit.asset(), 0, debit.reference());
+            RejectReason reason =
+                    clerk.attempt(closing::send).map(Response.Rejected::reason).orElseThrow(() -> refusal);
+            return switch (reason) {
+                case ReferenceConflict -> debitUnlessClosed(clerk, debit);
+                case DuplicateReference -> throw refusal;
+                case InvalidField, UnknownAccount -> throw refusal; // Cluster version 6 is not final.
+                default -> throw Refusal.unavailable("the hold is undecided, since " + refusal.getMessage());
+            };
+        }
+    }
+
+    private static boolean debitUnlessClosed(Clerk clerk, Booking debit) {
+        try {
+            return clerk.carryOut(debit);
+        } catch (Refusal e) {
+            boolean isClosed = e.code.equals(RejectReason.ReferenceConflict.name())
+                    && find(clerk, debit.reference()).filter(Booking::isClosing).isPresent();
+            throw isClosed
+                    ? new Refusal(422, ALREADY_REFUSED, "a hold with this key has been refused; give a new one another")
+                    : e;
+        }
     }
 
     /** Cancels one that has been carried out without a hold. Only a query that follows an outcome is sure to show that. */
@@ -92,6 +127,21 @@ public record Withdrawals(int holdingAccountId) {
                     "withdrawals are frozen, for account " + withdrawal.accountId() + " or for all");
         }
         return decide(clerk, withdrawal.step("end", TransferKind.Withdrawal, holder), "cancelled");
+    }
+
+    /** Only the caller's own records can tell whether lost ones had its approval, after which a cancel would pay it a second time. */
+    public static void requireNoApprovalLost(Clerk clerk, Withdrawal withdrawal) {
+        long heldAt = clerk.query(client -> debitOf(client, withdrawal.reference()))
+                .map(Transfer::sequence)
+                .orElse(0L);
+        if (clerk.losses().stream().anyMatch(loss -> loss.firstSequence() > heldAt)
+                && find(clerk, withdrawal.referenceOf("end")).isEmpty()) {
+            throw new Refusal(
+                    410,
+                    "HistoryLost",
+                    "the venue has lost records since this hold, and perhaps its approval. If you have paid it out,"
+                            + " approve it again. Otherwise repeat the cancel with {\"unpaid\": true}");
+        }
     }
 
     /** Returns false if it had been cancelled before. While the venue refuses all withdrawals, it stays {@code CANCELLING}. */
@@ -204,7 +254,7 @@ public record Withdrawals(int holdingAccountId) {
     }
 
     private static boolean isWithdrawal(Transfer transfer) {
-        return transfer.kind() == TransferKind.Withdrawal;
+        return transfer.kind() == TransferKind.Withdrawal && !Booking.isClosing(transfer);
     }
 
     private static Optional<Transfer> find(Clerk clerk, String reference) {

@@ -61,6 +61,10 @@ public final class ExampleVenue {
         }
     }
 
+    public static boolean hasSeeded(Venue venue) {
+        return venue.query(client -> client.transfer(reference(1))).isPresent();
+    }
+
     /** Those of its feeds whose passwords are known here. */
     public static List<Integer> priceFeeds(Venue venue) {
         return PRICE_FEEDS.stream()
@@ -108,9 +112,13 @@ public final class ExampleVenue {
         requests.add(operator.deposit(id, ETH.id(), Decimals.parse(ethers, ETH.decimals()), nextReference()));
     }
 
-    /** Text, so that the small numbers are left for whoever tries a deposit by hand. */
     private long nextReference() {
-        return References.of("example " + ++transfers);
+        return reference(++transfers);
+    }
+
+    /** Text, so that the small numbers are left for whoever tries a deposit by hand. */
+    private static long reference(int transfer) {
+        return References.of("example " + transfer);
     }
 
     private void openSession(int sessionId, SessionKind kind, int accountId) {

@@ -65,9 +65,35 @@ public final class Treasury {
 
     public RejectReason onWithdraw(int sender, WithdrawDecoder request) {
         request.getReferenceText(paddedText, 0);
+        if (request.amount() == 0
+                && state.version.finalised() >= 6
+                && text(paddedText).startsWith(ReferenceText.HOLD)) {
+            return closeHold(sender, referenceOf(request.reference(), text(paddedText)));
+        }
         Transfer withdrawal =
                 new Transfer(TransferKind.Withdrawal, request.accountId(), request.assetId(), request.amount());
         return once(sender, withdrawal, request.reference());
+    }
+
+    /** Uses up the reference of a hold that was refused, so that no late copy of it is carried out. */
+    private RejectReason closeHold(int sender, long reference) {
+        if (reference == 0) {
+            return RejectReason.InvalidField;
+        }
+        Transfer nothing = new Transfer(TransferKind.Withdrawal, 0, 0, 0);
+        Transfers.Entry earlier = state.transfers.find(reference);
+        if (earlier != null) {
+            return whyUsed(earlier.transfer(), nothing);
+        }
+        if (state.venue.isAccessUnconfirmed()) {
+            return RejectReason.AccessUnconfirmed;
+        }
+        if (!state.footprint.fitsTransfer(0)) {
+            return RejectReason.VenueFull;
+        }
+        state.transfers.remember(
+                reference, new Transfers.Entry(nothing, sender, state.venue.sequence(), state.venue.nowNanos()));
+        return null;
     }
 
     /** What could be withdrawn can be moved. The money stays in the venue, so neither the cover nor a freeze of the whole venue matters. */

@@ -42,7 +42,9 @@ final class OperatorRows {
             }
             case WithdrawDecoder.TEMPLATE_ID -> {
                 var withdrawal = read(new WithdrawDecoder(), request);
-                addTransfer(batch, withdrawal.reference(), withdrawal::referenceText);
+                if (withdrawal.amount() != 0) { // One of 0 only closes a reference.
+                    addTransfer(batch, withdrawal.reference(), withdrawal::referenceText);
+                }
             }
             case FundInsuranceDecoder.TEMPLATE_ID -> {
                 var payment = read(new FundInsuranceDecoder(), request);

@@ -81,7 +81,7 @@ final class Custody {
                     slip(kind),
                     slip(accountId),
                     (short) slip(1),
-                    slip(5),
+                    slip(5) * (text.startsWith("hold:") && reference % 8 == 1 ? 0L : 1L),
                     dice.spoil(text.isEmpty() ? reference : 0),
                     text);
         }

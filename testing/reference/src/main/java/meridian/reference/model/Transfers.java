@@ -70,8 +70,23 @@ final class Transfers {
         }
     }
 
+    private void close(Reference reference) {
+        require(reference.isValid(), RejectReason.InvalidField);
+        Contents none = new Contents(WithdrawDecoder.TEMPLATE_ID, 0, 0, 0);
+        Contents earlier = contentsByReference.get(reference.number());
+        require(!none.equals(earlier), RejectReason.DuplicateReference);
+        require(earlier == null, RejectReason.ReferenceConflict);
+        Holds.requireConfirmedAccess(venue);
+        venue.memory.check(counts -> counts.transfers++);
+        rememberCorrection(reference.number(), WithdrawDecoder.TEMPLATE_ID);
+    }
+
     void withdraw(WithdrawDecoder request) {
         Reference reference = Reference.of(request.reference(), request::referenceText);
+        if (venue.finalVersion >= 6 && request.amount() == 0 && reference.text().startsWith("hold:")) {
+            close(reference);
+            return;
+        }
         Contents contents =
                 new Contents(request.sbeTemplateId(), request.accountId(), request.assetId(), request.amount());
         checkReference(reference, contents);

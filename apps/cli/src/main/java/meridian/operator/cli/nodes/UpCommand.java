@@ -122,8 +122,10 @@ public final class UpCommand extends ClusterCommand {
             throw new OperatorException(
                     "'up' takes a directory, and writes its own cluster file; 'node' runs one of yours");
         }
-        try (LocalCluster cluster = Files.exists(target.file()) ? resume() : create()) {
-            if (cluster.passwords().find(ExampleVenue.PRICE_FEED).isPresent()) {
+        boolean isNew = !Files.exists(target.file());
+        try (LocalCluster cluster = isNew ? create() : resume()) {
+            boolean isExample = isNew ? !empty : holdsTheExample(cluster);
+            if (isExample) {
                 keepWebRunning(cluster);
                 keepFeedsRunning(cluster);
                 if (traders) {
@@ -132,9 +134,20 @@ public final class UpCommand extends ClusterCommand {
             } else if (traders) {
                 out().println("There is no example venue for simulated traders to trade on.");
             }
-            describe(cluster);
+            describe(cluster, isExample);
         }
         return 0;
+    }
+
+    /** A real venue may have sessions with the example's numbers, and must never get its made-up prices. */
+    private boolean holdsTheExample(LocalCluster cluster) {
+        try {
+            return cluster.passwords().find(ExampleVenue.PRICE_FEED).isPresent()
+                    && (cluster.indexFeed().launch().isPresent() || ExampleVenue.hasSeeded(cluster.venue()));
+        } catch (OperatorException | QueryException e) {
+            out().println("Note: no simulated prices are started, since " + e.getMessage() + ".");
+            return false;
+        }
     }
 
     /** It waits for their first prices, so that the first order on a perpetual is not rejected. */
@@ -258,7 +271,7 @@ public final class UpCommand extends ClusterCommand {
         return layout.basePort(FreePorts.areFree(USUAL_BASE_PORT, USUAL_PORTS) ? USUAL_BASE_PORT : 0);
     }
 
-    private void describe(LocalCluster cluster) {
+    private void describe(LocalCluster cluster, boolean isExample) {
         out().println("Meridian is up.");
         out().printf("  %-11s %s%n", "console", String.join(" ", Console.addresses(cluster.config())));
         for (NodeRole role : List.of(NodeRole.ORDERS, NodeRole.FEEDS, NodeRole.QUERIES, NodeRole.CLEARING)) {
@@ -274,7 +287,7 @@ public final class UpCommand extends ClusterCommand {
         for (NodeStatus history : cluster.cluster().statuses(cluster.config().nodes(NodeRole.HISTORY))) {
             history.whyNotReady().ifPresent(why -> out().printf("Note: %s is not ready: %s%n", history.name(), why));
         }
-        if (cluster.passwords().find(ExampleVenue.ALICE).isPresent()) {
+        if (isExample) {
             out().printf("%nSessions %d and %d are funded traders. Try:%n", ExampleVenue.ALICE, ExampleVenue.BOB);
             out().println("  ./meridian order buy 0.01 BTC-USD");
             out().println("  ./meridian book BTC-USD");

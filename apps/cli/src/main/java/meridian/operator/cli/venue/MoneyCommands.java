@@ -133,12 +133,15 @@ public final class MoneyCommands {
                     .orElseThrow(() -> new OperatorException("no transfer with the reference '" + text
                             + "' has been carried out, but one may have been under another spelling of it"));
             out().println("'" + text + "' was used for " + transfer + ".");
+            find(venue(), ReferenceText.ofReversal(number))
+                    .ifPresent(reversal -> out().println("It was taken back by " + reversal + "."));
             return 0;
         }
 
         private Optional<String> findHeld() {
             long now = venue().presentSequence();
-            return venue().query(client -> Withdrawals.describe(client.atLeast(now), text));
+            return venue().query(client -> Withdrawals.describe(client.atLeast(now), text))
+                    .or(() -> find(venue(), ReferenceText.number(ReferenceText.HOLD + text)));
         }
     }
 

@@ -56,6 +56,13 @@ record Call(Clerk clerk, String name, String idempotencyKey, JsonNode fields) {
         return fields.get(field).textValue();
     }
 
+    boolean isTrue(String field) {
+        if (fields.has(field) && !fields.get(field).isBoolean()) {
+            throw Refusal.invalid("give '" + field + "' as true or false");
+        }
+        return fields.path(field).booleanValue();
+    }
+
     int whole(String field, int least, int most) {
         String text = fields.path(field).asText();
         long number = WHOLE.matcher(text).matches() ? Long.parseLong(text) : -1;

@@ -57,7 +57,7 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                 new Route("POST", "/v1/withdrawals", MONEY, this::hold),
                 new Route("GET", "/v1/withdrawals/{reference}", List.of(), Endpoints::withdrawal),
                 new Route("POST", "/v1/withdrawals/{reference}/approve", List.of(), this::approve),
-                new Route("POST", "/v1/withdrawals/{reference}/cancel", List.of(), this::cancel),
+                new Route("POST", "/v1/withdrawals/{reference}/cancel", List.of("unpaid"), this::cancel),
                 new Route("GET", "/v1/events", List.of("after", "limit", "wait"), feed::read));
     }
 
@@ -221,6 +221,9 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
 
     private Reply cancel(Call call) {
         Withdrawal withdrawal = Withdrawals.named(call.clerk(), call.name());
+        if (!call.isTrue("unpaid")) {
+            Withdrawals.requireNoApprovalLost(call.clerk(), withdrawal);
+        }
         boolean isNew = withdrawals.cancel(call.clerk(), withdrawal);
         return Reply.ok(describe(call, withdrawal).put("repeated", !isNew));
     }

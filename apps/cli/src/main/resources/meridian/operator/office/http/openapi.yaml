@@ -206,7 +206,7 @@ paths:
     post:
       operationId: holdWithdrawal
       summary: Take money out of an account, and hold it until it is approved or cancelled. It needs the role custody.
-      description: The Idempotency-Key is the withdrawal's reference, and can have at most 100 characters.
+      description: The Idempotency-Key is the withdrawal's reference, and can have at most 100 characters. A refusal with 422 uses it up.
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
       requestBody: { $ref: "#/components/requestBodies/Money" }
@@ -237,6 +237,14 @@ paths:
     post:
       operationId: cancelWithdrawal
       summary: Give held money back to its account. It needs the role custody.
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                unpaid: { type: boolean, description: "Your own records say that it was never paid out. Without this, a withdrawal that was held before records were lost gets 410." }
       parameters:
         - $ref: "#/components/parameters/Reference"
         - $ref: "#/components/parameters/IdempotencyKey"
