@@ -1,6 +1,6 @@
 """Judges the annex's record:  judge.py RECORD [--plants]
 
-It also lists the annex's executions there, so that the main checker can account for every execution ID."""
+It also lists the annex's executions there, and what its customers have cost the insurance fund, so that the main checker can account for both."""
 
 from __future__ import annotations
 
@@ -9,6 +9,7 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import customers_judge
 from fix_reports import check_fix
 from market import TAGGED
 from once import Once
@@ -55,7 +56,10 @@ def is_caught(number: int) -> bool:
 def main() -> None:
     streams = judge(record := Record(DIRECTORY))
     trades = [message for feed in streams.feeds.values() for message in feed if message["is"] == "BookTrade"]
-    (DIRECTORY / "annex-executions").write_text("".join(f"{trade['executionId']} {trade['sequence']}\n" for trade in trades))
+    executions, fund = customers_judge.report(DIRECTORY, "--plants" in sys.argv) if (DIRECTORY / "binary.customers").exists() else ([], [])
+    executions += [(trade["executionId"], trade["sequence"]) for trade in trades]
+    (DIRECTORY / "annex-executions").write_text("".join(f"{execution} {sequence}\n" for execution, sequence in executions))
+    (DIRECTORY / "annex-fund").write_text("".join(f"{sequence} {change}\n" for sequence, change in fund))
     for event in MUST_OCCUR:
         record.expect(record.counts[event], "never-tried", event)
     if "--plants" in sys.argv:

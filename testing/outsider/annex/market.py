@@ -15,7 +15,7 @@ SPOT, PERPETUAL, CALLED, TAGGED, NARROW = BOOKS = 501, 502, 503, 504, 505
 # The band of NARROW is less than its tick, so it has the least width.
 NARROW_TICK, LEAST_BAND_TICKS = 10, 4
 FOUNDER, OPERATOR, PRICE_FEED, SELLER, WEB_SESSION = 20, 20_000, 20_001, 20_002, 20_004
-ADMINISTRATOR, STAFF = 20_005, 20_006
+ADMINISTRATOR, STAFF, CUSTOMERS_ADMINISTRATOR = 20_005, 20_006, 20_100
 # Two sessions in a row share an account, which has the even one's ID.
 TRADERS, MAKERS, BIDDERS, TAGGERS = range(20_010, 20_016), range(20_020, 20_024), range(20_030, 20_034), range(20_040, 20_042)
 WEB_ACCOUNTS, FIX_SESSIONS = range(20_050, 20_056, 2), range(20_060, 20_066, 2)
@@ -64,5 +64,5 @@ def opening() -> list[Message]:
         requests += [{"is": "Deposit", "accountId": account, "assetId": asset, "amount": 10**12 if asset == MARGIN else 10**16,
                       "reference": 10**15 + 1000 * account + asset} for asset in (MARGIN, CASH, COIN)]
     requests += [{"is": "OpenAccount", "accountId": PARENT, "maxOpenOrders": 1}, {"is": "OpenSubAccount", "accountId": CHILD, "parentId": PARENT},
-                 session(ADMINISTRATOR, "Operator"), session(STAFF, "Operator")]
+                 session(ADMINISTRATOR, "Operator"), session(STAFF, "Operator"), session(CUSTOMERS_ADMINISTRATOR, "Operator")]
     return requests + [session(number, "Trader", account_of(number)) for number in [*sessions, *FAMILY]]

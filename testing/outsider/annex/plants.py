@@ -5,6 +5,7 @@ from __future__ import annotations
 from typing import NamedTuple
 
 from codec import Message
+from customers_market import SHOP
 from market import CALLED, NARROW, NARROW_TICK, SECOND, SERIAL_STEP, SPOT, TAGGED
 from record import Record
 
@@ -54,4 +55,39 @@ PLANTS = [
     Plant("it skips a report", "gap", "fix report", {"198": "50"}, {"198": "51"}),
     Plant("it answers another request", "exactly-once", "fix request", {"35": "F"}, {"11": "cancel-0"}),
     Plant("it executes an old order", "executed-late", "fix request", {}, {"at": 0}),
+]
+
+CUSTOMERS_PLANTS = [
+    Plant("a fee is rounded to whole basis points", "wrong-fee", "response", {"instrumentId": SHOP, "liquidity": "Taker"}, {"fee": lambda fee: fee * 10 // 9}),
+    Plant("only one side hears of a takeover", "fills-disagree", "response", {"liquidity": "Takeover", "side": "Buy"}, {"side": "Sell"}),
+    Plant("a move is made twice", "moved-twice", "response", {"reason": "DuplicateReference"}, {"is": "Done"}),
+    Plant("a rejection leaves its tag free", "outcome-not-final", "response", {"reason": "DuplicateTag"}, {"reason": "InvalidPrice"}),
+    Plant("a mode changes under a position", "wrong-leverage", "response", {"reason": "PositionOpen"}, {"is": "Done"}),
+    Plant("a leverage is not enforced", "wrong-margin", "request", {"leverage": 1250}, {"leverage": 1000}),
+    Plant("a position limit is passed", "wrong-position-limit", "request", {"maxQuantity": -1}, {"maxQuantity": 10}),
+    Plant("the cross pool pays for an isolated position", "wrong-isolation", "response", {"is": "Liquidated"}, {"insurancePaid": lambda paid: paid + 1}),
+    Plant("a firm takes over without being enrolled", "wrong-takeover", "request", {"is": "SetBackstop"}, {"maxNotional": 0}),
+    Plant("the fund's account pays out", "fund-withdrawn", "response", {"reason": "NotPermitted"}, {"is": "Done"}),
+    Plant("an order lacks one of its stops", "order-without-its-stops", "request", {"attachedStops": 1}, {"attachedStops": 2}),
+    Plant("a stop outlives its position", "stop-outlived", "response", {"reason": "PositionClosed"}, {"is": "Done"}),
+    Plant("a stop is cancelled while its position stands", "stop-dropped", "response", {"reason": "MassCancel"}, {"reason": "PositionClosed"}),
+    Plant("a stop triggers before its order has filled", "stop-on-another-position", "response", {"is": "OrderFilled"}, {"orderRef": 0}),
+    Plant("a trailing stop triggers too soon", "wrong-trigger", "response", {"triggerKind": "Trailing"}, {"triggerPrice": lambda distance: distance + 50}),
+    Plant("stops are passed over", "stop-missed", "response", {"is": "OrderTriggered"}, {"orderRef": 0}),
+    Plant("other orders block a stop", "stop-blocked", "response", {"is": "OrderTriggered"}, {"refusal": "WouldNotReduce"}),
+]
+
+OFFICE_PLANTS = [
+    Plant("a repeated deposit is called new", "done-twice", "change", {"verb": "deposit", "status": 200}, {"status": 201}),
+    Plant("a repeated sign-up gets another key", "done-twice", "change", {"verb": "sign-up", "status": 200}, {"secret": "another"}),
+    Plant("two customers get one account", "account-given-twice", "change", {"verb": "sign-up", "status": 201}, {"account": 7}),
+    Plant("a hold that was refused is confirmed", "change-lost", "change", {"verb": "hold", "status": 422}, {"status": 200}),
+    Plant("a deposit that was booked is refused", "false-refusal", "change", {"verb": "deposit", "status": 200}, {"status": 422}),
+    Plant("both an approval and a cancel succeed", "wrong-decision", "change", {"status": 409}, {"status": 200}),
+    Plant("a reversal takes too much", "wrong-amount", "response", {"cause": "DepositReversal"}, {"amount": lambda amount: amount - 1}),
+    Plant("a bust keeps the fee", "wrong-bust", "response", {"liquidity": "Bust"}, {"fee": 0}),
+    Plant("a read has another balance", "wrong-read", "read", {"status": 200}, {"balances": []}),
+    Plant("a read is old", "stale-read", "read", {"status": 200}, {"sequence": lambda sequence: sequence - 2000}),
+    Plant("each page lacks an event", "events-differ", "page", {"status": 200}, {"events": lambda events: events[1:]}),
+    Plant("each page repeats one", "events-out-of-order", "page", {"status": 200}, {"events": lambda events: events + events[-1:]}),
 ]

@@ -13,9 +13,9 @@ LIMIT = 2 * SECOND
 
 
 class Record:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, suffix: str = "annex") -> None:
         self.entries: dict[str, list[Message]] = defaultdict(list)
-        for path in sorted(directory.glob("*.annex")):
+        for path in sorted(directory.glob(f"*.{suffix}")):
             for entry in map(json.loads, path.read_text().splitlines()):
                 self.entries[entry["kind"]].append(entry)
         self.windows = [(kind, int(start), int(end), label.split(" [")[0])

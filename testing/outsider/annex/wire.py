@@ -56,10 +56,9 @@ class Connection(asyncio.Protocol):
         for turn in itertools.takewhile(lambda _: not self.has_given_up, itertools.count(self.session)):
             host, port = addresses[turn % len(addresses)]
             with contextlib.suppress(OSError, asyncio.TimeoutError):
-                dialled = asyncio.get_running_loop().create_connection(lambda: self, host, int(port), ssl=self.venue.tls)
-                self.transport = transport = (await asyncio.wait_for(dialled, 1))[0]
+                self.transport = await asyncio.wait_for(self.dial(host, int(port)), 1)
                 self.unread, self.heard = b"", time.monotonic()
-                transport.write(b"" if self.venue.tls else with_sum(b""))
+                self.transport.write(self.sealed(b""))
                 self.write(f"L{self.session:<6}{self.password:<10}{self.position()}".encode())
                 for beat in itertools.takewhile(lambda _: self.is_alive(), itertools.count(1)):
                     await asyncio.sleep(0.05)
@@ -67,6 +66,12 @@ class Connection(asyncio.Protocol):
                         self.write(b"R")
             self.hang_up()
             await asyncio.sleep(0.02)
+
+    async def dial(self, host: str, port: int) -> asyncio.Transport:
+        return (await asyncio.get_running_loop().create_connection(lambda: self, host, port, ssl=self.venue.tls))[0]
+
+    def sealed(self, data: bytes) -> bytes:
+        return data if self.venue.tls else with_sum(data)
 
     def is_alive(self) -> bool:
         return self.transport is not None and not self.transport.is_closing() and time.monotonic() - self.heard < self.patience_seconds()
@@ -78,7 +83,7 @@ class Connection(asyncio.Protocol):
 
     def write(self, payload: bytes) -> None:
         if self.transport and not self.transport.is_closing():
-            self.transport.write(packet(payload) if self.venue.tls else with_sum(packet(payload)))
+            self.transport.write(self.sealed(packet(payload)))
 
     def data_received(self, data: bytes) -> None:
         data, at = self.unread + data, 0

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from database import describe_database
+from offices import Offices
 
 from cluster import await_that
 
@@ -26,16 +27,22 @@ class Annex:
         self.clients: list[subprocess.Popen[str]] = []
         self.servers: dict[int, subprocess.Popen[bytes]] = {}
         self.start(sys.executable, "-B", HOME / "traders.py", trial.record)
+        if trial.options.web or trial.options.office:
+            self.cluster.command("api-key", "init").check_returncode()
         if trial.options.web:
             with open(trial.work / "passwords", "a") as passwords:
                 passwords.write(f"{WEB_SESSION}=outsider\n")
-            self.cluster.command("api-key", "init").check_returncode()
             describe_database(trial.work)  # The servers cannot reach it, and must trade without.
             keys = list(map(self.create_key, WEB_ACCOUNTS))
             self.start_servers(0, 1)
             self.start("node", HOME / "web.mjs", trial.record, trial.options.seed, ",".join(WEB_SERVERS), *keys)
         if trial.options.fix:
             self.start_fix_traders()
+        if trial.options.customers:
+            self.start(sys.executable, "-B", HOME / "customers.py", trial.record)
+        self.offices = Offices(trial) if trial.options.office else None
+        if self.offices:
+            self.start(*self.offices.enter, sys.executable, "-B", HOME / "clerks.py", trial.record, trial.options.seed)
 
     def start_fix_traders(self) -> None:
         if self.cluster.tls:
@@ -88,6 +95,8 @@ class Annex:
                 raise RuntimeError("a client of the annex has died")
         for server in self.servers.values():
             server.kill()
+        if self.offices:
+            self.offices.stop()
 
     def judge(self) -> str:
         command = [sys.executable, "-B", HOME / "judge.py", self.trial.record, *["--plants"] * self.trial.options.plants]

@@ -12,7 +12,7 @@ from typing import Any
 
 AS_NOBODY = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"]
 FILLS = """select execution_id, case side when 'Buy' then 1 else 2 end, sequence, time_nanos, account_id, instrument_id, order_ref, price, quantity,
-           open_quantity, fee, proceeds, funding from fills"""
+           open_quantity, fee, proceeds, funding from fills where instrument_id < 501"""  # The annex's books begin there.
 
 
 def describe_database(work: Path) -> None:

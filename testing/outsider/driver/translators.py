@@ -1,4 +1,4 @@
-"""The processes fail that translate the web API and FIX into the binary protocol. These acts need annex=1 and web=1."""
+"""The processes fail that translate the web API, FIX and the back office into the binary protocol. These acts need annex=1, and web=1 or office=1."""
 # mypy: allow-untyped-decorators
 
 import itertools
@@ -101,3 +101,27 @@ def clearing_stopped_in_turn(trial: Any, cluster: Any, network: Any) -> None:
         cluster.kill([front_end], signal.SIGTERM)
         cluster.await_ready(cluster.mend())
         trial.hold(2)
+
+
+@act("offices")
+def offices_killed_as_the_leader_pauses(trial: Any, cluster: Any, network: Any) -> None:
+    """Each dies with changes on their way, of which some are half done."""
+    for server in range(2):
+        cluster.pause([cluster.leader()])
+        trial.hold(0.15)
+        trial.annex.offices.signal(server, signal.SIGKILL)
+        trial.hold(2)
+        cluster.mend()
+        trial.annex.offices.start(server)
+        cluster.await_ready()
+        trial.hold(2)
+
+
+@act("offices")
+def offices_paused_in_turn(trial: Any, cluster: Any, network: Any) -> None:
+    """Each wakes with copies of changes that the other has answered meanwhile."""
+    for server, seconds in enumerate([4, 8]):
+        trial.annex.offices.signal(server, signal.SIGSTOP)
+        trial.hold(seconds)
+        trial.annex.offices.signal(server, signal.SIGCONT)
+        trial.hold(3)
