@@ -74,10 +74,7 @@ class Attached:
             elif kind == "OrderReplaced":
                 self.open[account][ref].open = response["openQuantity"]
             elif kind == "OrderCancelled":
-                self.counts[f"cancelled as {response['reason']}"] += 1
-                is_due = self.open[account][ref].state == "ended" or response["reason"] not in ("ParentEnded", "PositionClosed", "PairedOrder")
-                self.expect(is_due, "stop-dropped", self.open[account][ref], response)
-                self.remove(account, ref)
+                self.on_cancelled(account, ref, response)
 
     def on_accepted(self, account: int, outcome: Message) -> None:
         book, ref = outcome["instrumentId"], outcome["clientOrderId"]
@@ -117,6 +114,14 @@ class Attached:
             filled.open = fill["openQuantity"]
             if not filled.open:
                 self.remove(account, ref)
+
+    def on_cancelled(self, account: int, ref: int, response: Message) -> None:
+        """A parent is cancelled just before its stop is released."""
+        order, reason = self.open[account][ref], response["reason"]
+        self.counts[f"cancelled as {reason}"] += 1
+        self.expect(reason not in ("ParentEnded", "PositionClosed") or order.state == "ended", "stop-dropped", order, response)
+        self.expect(reason != "PairedOrder" or any(stop.parent == ref and stop.reached_at for stop in self.open[account].values()), "stop-dropped", response)
+        self.remove(account, ref)
 
     def remove(self, account: int, ref: int) -> None:
         del self.open[account][ref]

@@ -56,9 +56,6 @@ class Holder(SharingSession):
         self.sizes: Counter[int] = Counter()
         self.balance = 0
 
-    def work(self) -> None:
-        self.close(random.choice(PERPETUALS))
-
     def close(self, book: int, **more: object) -> None:
         if size := self.sizes[book]:
             self.send(at_market(book, "Sell" if size > 0 else "Buy", abs(size), reduceOnly="Yes", **more))
@@ -68,6 +65,18 @@ class Holder(SharingSession):
         self.balance = message.get("balance", self.balance)
         if message["is"] == "OrderFilled":
             self.sizes[message["instrumentId"]] += SIGNS[message["side"]] * message["quantity"]
+
+
+class Taker(Holder):
+    """A firm of the backstop, or the fund's account. It isolates the main load's perpetuals, and so is given none of those positions."""
+
+    def __init__(self, venue: Venue, session: int) -> None:
+        super().__init__(venue, session)
+        for book in 0, *PERPETUALS:
+            self.send({"is": "SetLeverage", "instrumentId": book, "leverage": 0, "marginMode": "Cross" if book else "Isolated"})
+
+    def work(self) -> None:
+        self.close(random.choice(PERPETUALS))
 
 
 class Speculator(Holder):
@@ -180,9 +189,9 @@ async def main(venue: Venue) -> None:
 
     speculators, repeaters = [Speculator(venue, each) for each in SPECULATORS], Repeaters(venue)
     administrator.speculators = speculators
-    paces: dict[Prices | Dealer | Holder | Shopper | Administrator, float] = {
+    paces: dict[Prices | Dealer | Taker | Speculator | Shopper | Administrator, float] = {
         Prices(venue, market.PRICE_FEED): 20, Dealer(venue, market.DEALER): 25, administrator: 8, **dict.fromkeys(speculators, 4),
-        **{Holder(venue, each): 1 for each in (FUND, *FIRMS)}, **{Shopper(venue, each): 2 for each in market.SHOPPERS}}
+        **{Taker(venue, each): 1 for each in (FUND, *FIRMS)}, **{Shopper(venue, each): 2 for each in market.SHOPPERS}}
     sessions = [*paces, *repeaters.sessions, Session(venue, market.HOLDING_ACCOUNT)]
     Feed(venue, market.DEALER, market.BOOKS)
     await until(lambda: all(map(Session.is_settled, sessions)))

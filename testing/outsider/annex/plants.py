@@ -73,7 +73,7 @@ CUSTOMERS_PLANTS = [
     Plant("a stop is cancelled while its position stands", "stop-dropped", "response", {"reason": "MassCancel"}, {"reason": "PositionClosed"}),
     Plant("a stop triggers before its order has filled", "stop-on-another-position", "response", {"is": "OrderFilled"}, {"orderRef": 0}),
     Plant("a trailing stop triggers too soon", "wrong-trigger", "response", {"triggerKind": "Trailing"}, {"triggerPrice": lambda distance: distance + 50}),
-    Plant("stops are passed over", "stop-missed", "response", {"is": "OrderTriggered"}, {"orderRef": 0}),
+    Plant("stops are passed over", "stop-missed", "response", {"triggerKind": "Trailing"}, {"triggerPrice": 1}),
     Plant("other orders block a stop", "stop-blocked", "response", {"is": "OrderTriggered"}, {"refusal": "WouldNotReduce"}),
 ]
 

@@ -63,7 +63,7 @@ class Positions:
         account, kind = response["who"], response["is"]
         reason = response["reason"] if kind == "Rejected" else ""
         order = self.orders.open[account].get(response.get("orderRef", 0))
-        if request["is"] == "SetLeverage":
+        if request["is"] == "SetLeverage" and account in SPECULATORS:
             self.on_choice(account, request, reason)
         elif request["is"] == "SetPositionLimit" and not reason:
             self.choices[request["accountId"], request["instrumentId"]].limit = request["maxQuantity"]
