@@ -65,7 +65,7 @@ CUSTOMERS_PLANTS = [
     Plant("a mode changes under a position", "wrong-leverage", "response", {"reason": "PositionOpen"}, {"is": "Done"}),
     Plant("a leverage is not enforced", "wrong-margin", "request", {"leverage": 1250}, {"leverage": 1000}),
     Plant("a position limit is passed", "wrong-position-limit", "request", {"maxQuantity": -1}, {"maxQuantity": 10}),
-    Plant("the cross pool pays for an isolated position", "wrong-isolation", "response", {"is": "Liquidated"}, {"insurancePaid": lambda paid: paid + 1}),
+    Plant("the cross pool pays more than its own fills explain", "wrong-isolation", "response", {"is": "OrderFilled"}, {"proceeds": lambda atoms: atoms + 1}),
     Plant("a firm takes over without being enrolled", "wrong-takeover", "request", {"is": "SetBackstop"}, {"maxNotional": 0}),
     Plant("the fund's account pays out", "fund-withdrawn", "response", {"reason": "NotPermitted"}, {"is": "Done"}),
     Plant("an order lacks one of its stops", "order-without-its-stops", "request", {"attachedStops": 1}, {"attachedStops": 2}),
