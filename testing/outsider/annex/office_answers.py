@@ -57,7 +57,7 @@ class OfficeAnswers:
         return self.changes.pop((cause, number_of(reference)), [])
 
     def check_effect(self, answers: list[Message], changes: list[Message], account: int, amount: int) -> None:
-        """It is done once if any answer says so. No copy is refused after it has been done."""
+        """It is done once if any answer says so. No copy is refused after it has been done, and a hold's refusal is final."""
         self.expect(len(changes) <= 1, "done-twice", changes)
         self.expect(all((each["who"], each["amount"]) == (account, amount) for each in changes), "wrong-amount", changes, answers)
         for answer in answers:
@@ -66,7 +66,8 @@ class OfficeAnswers:
                 self.confirmed[answer["server"], account] += [(answer["at"], each["sequence"]) for each in changes]
             elif answer["status"] == 422:
                 self.expect(not changes or changes[0]["at"] > answer["sent"], "false-refusal", answer, changes)
-        if changes and not any(map(is_success, answers)):
+        may_be_under_way = answers[0]["verb"] != "hold" and any(not 0 < answer["status"] < 500 for answer in answers)
+        if changes and not any(map(is_success, answers)) and not may_be_under_way:
             self.expect(False, "refused-executed", self.record.where(changes[0]["time"]), changes, answers)
 
     def check_deposit(self, name: str, answers: list[Message]) -> None:
@@ -86,6 +87,7 @@ class OfficeAnswers:
         steps = {"held": self.take("Deposit", f"held:{account:06}:{name}"), "paid": self.take("Withdrawal", f"end:{account:06}:{name}"),
                  "returned": self.take("Deposit", f"end:{account:06}:{name}"), "void": self.take("Withdrawal", f"void:{account:06}:{name}")}
         approved, cancelled = (any(map(is_success, self.answers.get((verb, name), []))) for verb in ("approve", "cancel"))
+        self.expect(not taken or all(answer["status"] != 422 for answer in answers), "refused-executed", taken, answers)
         self.counts["approvals that raced a cancel"] += ("approve", name) in self.answers and ("cancel", name) in self.answers
         if any(map(is_success, answers)):
             self.expect(approved != cancelled, "wrong-decision", name, "approved:", approved, "cancelled:", cancelled)
