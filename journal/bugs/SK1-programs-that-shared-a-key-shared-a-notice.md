@@ -20,6 +20,21 @@ It belongs to each program, as far as a server can tell them apart: by address, 
 
 Two stock programs at one address, with one key and no name, share the notice over REST. Their requests are the same bytes, and only their connections differ. Telling each connection once would never let in a client that connects for each request, and would tell a program with a pool of connections again whenever it opens one. They can name themselves, or watch `retExtInfo`.
 
+## An attempt with old connections
+
+[A patch](../../experiments/old-connections) told only those REST connections that had been open before the loss, each as a program of its own. New connections shared a notice as before, so nobody could be shut out.
+Stock ccxt programs then lived through a restore, once with the patch and once without.
+
+| How often it was told | The product | With the patch |
+|---|---|---|
+| Each of two programs with one key, which read every second | 1 and 0 | 1 and 1 |
+| The same, if they rest during the outage | 1 and 0 | 1 and 1 |
+| One program, which makes eight reads at once | 1 | 8 |
+
+So it does reach the second program, as long as its connection and the server outlive the outage. But a lone program is told once for each connection of its pool, and by the same rule would have an order refused on each.
+The manual lets it count on one refused read and one refused order at a server, and a program that tries again only once or a few times would fail by chance. `loss.test.js` is such a program, though it passed its one run with the patch.
+The patch was not kept, since it wrongs programs that follow the manual for the sake of those that do not. It would not help after a promotion either, where the clients move to other servers.
+
 ## Test
 
 `eachProgramThatSharesAKeyIsTold` in `testing/ccxt/loss.test.js`.

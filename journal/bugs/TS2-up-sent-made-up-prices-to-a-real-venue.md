@@ -14,12 +14,12 @@ On the venue of docs/new-venue.md, a second `meridian up` started the simulated 
 
 ## Fix
 
-It starts them only where it has started them before, or where the venue has the example's first deposit. That also finds an example that was restored into another directory.
+It starts them only where the venue has the example's first deposit. That also finds an example that was restored into another directory. `meridian index-feed` asks the same, unless it is given sessions.
 
 ## Test
 
-`NewVenueTest` ends with a second `up`.
+`NewVenueTest` ends with a second `up`. `UpAgainTest` has a venue for which an earlier release had started them.
 
 ## Cost
 
-A venue to which 0.5.0 has already sent simulated prices still gets them, until `run/index-feed.json` is deleted.
+If the venue answers no query, `up` starts them wherever they have run before. So where 0.5.0 has sent them to a real venue, delete `run/index-feed.json`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
@@ -33,6 +34,28 @@ class UpAgainTest {
             }
             assertThat(Shell.succeed(directory, "up")).doesNotContain("no index");
             assertThat(Shell.succeed(directory, "order buy 0.01 BTC-PERP")).containsIgnoringCase("filled");
+        } finally {
+            Shell.on(directory, "down --erase");
+        }
+    }
+
+    @Test
+    void aVenueOfYourOwnGetsNoSimulatedPricesThoughAnEarlierReleaseStartedThem(@TempDir Path home) {
+        Path directory = home.resolve("venue");
+        try {
+            Shell.succeed(
+                    directory, "up --empty --base-port 0 --nodes sequencer=1,relay=1,matching=1,frontend=1,risk=1");
+            Shell.succeed(directory, "open-session 2 --kind pricefeed");
+            try (LocalCluster cluster = LocalCluster.attach(directory, node -> Launch.supervised())) {
+                cluster.indexFeed().start(Launch.supervised(), List.of("--session=2"));
+                cluster.indexFeed().kill();
+                assertThat(cluster.indexFeed().launch()).isPresent();
+
+                Shell.succeed(directory, "up");
+
+                assertThat(cluster.indexFeed().isAlive()).isFalse();
+            }
+            assertThat(Shell.on(directory, "index-feed").output()).contains("no example venue");
         } finally {
             Shell.on(directory, "down --erase");
         }

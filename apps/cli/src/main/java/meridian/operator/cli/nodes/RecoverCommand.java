@@ -112,10 +112,10 @@ public final class RecoverCommand extends ClusterCommand {
                 "lost",
                 Stream.concat(silentRelays.stream(), chosen.damaged().stream()).collect(Collectors.joining(","))));
         out().printf("%nThe sequencers have a leader, and every record up to %d stands.%n", chosen.lastSequence());
-        if (gaveUp) {
-            out().println(
-                            "The books take only cancels. Follow 'Opening the books after a loss' in docs/runbooks/lost-disks.md.");
-        }
+        String holds = gaveUp
+                ? "The books take only cancels. Follow"
+                : "If the sequencers ran on copies of their directories, the books take only cancels, as 'meridian book' shows. Then follow";
+        out().println(holds + " 'Opening the books after a loss' in docs/runbooks/lost-disks.md.");
     }
 
     /** Returns whether any had to be told. */

@@ -143,8 +143,12 @@ public final class UpCommand extends ClusterCommand {
     private boolean holdsTheExample(LocalCluster cluster) {
         try {
             return cluster.passwords().find(ExampleVenue.PRICE_FEED).isPresent()
-                    && (cluster.indexFeed().launch().isPresent() || ExampleVenue.hasSeeded(cluster.venue()));
+                    && ExampleVenue.hasSeeded(cluster.venue());
         } catch (OperatorException | QueryException e) {
+            // This comes second, since release 0.5.0 started them for other venues too.
+            if (cluster.indexFeed().launch().isPresent()) {
+                return true;
+            }
             out().println("Note: no simulated prices are started, since " + e.getMessage() + ".");
             return false;
         }
@@ -152,8 +156,11 @@ public final class UpCommand extends ClusterCommand {
 
     /** It waits for their first prices, so that the first order on a perpetual is not rejected. */
     private void keepFeedsRunning(LocalCluster cluster) {
-
-        keepRunning(cluster.indexFeed());
+        keepRunning(
+                cluster.indexFeed(),
+                ExampleVenue.priceFeeds(cluster.venue()).stream()
+                        .map(id -> "--session=" + id)
+                        .toArray(String[]::new));
         try {
             Await.until(
                     "the price feeds",

@@ -9,6 +9,7 @@ import meridian.operator.cli.ClusterCommand;
 import meridian.operator.venue.ExampleVenue;
 import meridian.operator.venue.IndexSimulator;
 import meridian.operator.venue.Passwords;
+import meridian.operator.venue.Venue;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -23,8 +24,7 @@ public final class IndexFeedCommand extends ClusterCommand {
 
     @Override
     public Integer call() {
-        List<Integer> feeds =
-                sessionIds != null ? sessionIds : ExampleVenue.priceFeeds(target.venue(Passwords.FIRST_OPERATOR));
+        List<Integer> feeds = sessionIds != null ? sessionIds : exampleFeeds();
         if (feeds.isEmpty()) {
             throw new OperatorException("there is no example venue here, so name the feeds with --session");
         }
@@ -39,5 +39,11 @@ public final class IndexFeedCommand extends ClusterCommand {
             threads.shutdownNow();
         }
         return 0;
+    }
+
+    private List<Integer> exampleFeeds() {
+        Venue venue = target.venue(Passwords.FIRST_OPERATOR);
+        List<Integer> feeds = ExampleVenue.priceFeeds(venue);
+        return feeds.isEmpty() || ExampleVenue.hasSeeded(venue) ? feeds : List.of();
     }
 }
