@@ -52,7 +52,7 @@ class AddingAnArbiter {
     @Timeout(3_600)
     void twoSitesGainAnArbiter(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
         try {
-            Distribution older = Distribution.at(OldCluster.builtBy("../../.ci/old-release", "previous"));
+            Distribution older = Distribution.at(OldCluster.builtBy("../../.ci/old-release", "0.5.0"));
             found(directory, older);
             ScheduledFuture<?> trading = traders.trade(200);
             step("upgrading", () -> new RollingUpgrade(twoSites, Distribution.current(), line -> {}).run());
