@@ -51,7 +51,7 @@ class UpAgainTest {
                 cluster.indexFeed().kill();
                 assertThat(cluster.indexFeed().launch()).isPresent();
 
-                Shell.succeed(directory, "up");
+                assertThat(Shell.succeed(directory, "up")).doesNotContain("funded traders");
 
                 assertThat(cluster.indexFeed().isAlive()).isFalse();
             }
