@@ -1,7 +1,7 @@
 # Attacking the front ends
 
 An attack on the front ends' ports must not delay a trader by 100 ms, lock anybody out or use unbounded memory. A model that had written none
-of the code read it, and then ran [testing/attack](../testing/attack/README.md) against `./meridian up`. The machine had 24 processors for this and a load
+of the code read it, and then ran `testing/attack`, which is [now part of the outsider](1501-one-driver-from-outside.md), against `./meridian up`. The machine had 24 processors for this and a load
 average of 50 to 120 from other work, so single worst waits are noisy. In calm they were 5 to 35 ms.
 
 ## What got through

@@ -9,12 +9,16 @@ import resource
 import socket
 import ssl
 import struct
+import time
 
 from acts import act
 
 FIRST_HOSTILE, FIRST_TRADER = 30, 100
 ORDERS, FEEDS, QUERIES, CLEARING = ("orders", 2), ("feeds", 2), ("queries", 4), ("clearing", 5)
 NOT_PERMITTED = 3
+EXTREMES = 0, 1, 2, -1, 1023, 1024, 2**15, 2**31 - 1, -2**31, 2**63 - 1, -2**63
+GOOD_TILL_CANCEL, IMMEDIATE_OR_CANCEL = 1, 2
+LOWEST_BID = 6000  # Within the band, and far below the middle.
 CRC_TABLE = [functools.reduce(lambda crc, _: crc >> 1 ^ 0x82F63B78 * (crc & 1), range(8), byte) for byte in range(256)]
 
 
@@ -197,3 +201,145 @@ def rights_exceeded(trial, cluster, network):
         wire.sendall(query)
         if (answer := next(payload for kind, payload in packets if kind == b"S"))[2] != 241:
             trial.broken.append(("trespass", f"a trader's query {query.hex()} had the answer {answer.hex()}"))
+
+
+def flood(trial, ports, first_bytes, secure=True, most=1000):
+    """Connects as fast as it can, sends what the socket takes, and never reads."""
+    held = []
+
+    def behave(attacker):
+        if len(held) > most:
+            held.pop(0).close()
+        held.append(wire := attacker.dial(port := random.choice(ports), secure))
+        wire.setblocking(False)
+        wire.send(first_bytes(attacker, port))
+
+    attack(trial, behave)
+
+
+def bid(trial, order, time_in_force, deadline=0):
+    """On the book that the record leaves out, at a price that nobody takes."""
+    return request(1, "qqhBBBBBqqq", order, deadline, trial.options.books + 1, 1, 1, time_in_force, 0, 0, LOWEST_BID, 1, 0)
+
+
+def fix_logon(session, password):
+    body = f"35=A|49={session}|56=MERIDIAN|34=1|52={time.strftime('%Y%m%d-%H:%M:%S', time.gmtime())}|98=0|108=30|553={session}|554={password}|"
+    message = f"8=FIX.4.4|9={len(body)}|{body}".replace("|", "\x01").encode()
+    return message + b"10=%03d\x01" % (sum(message) % 256)
+
+
+@act("hostile-2")
+def volleys_fired(trial, cluster, network):
+    """Connections that were gathered slowly all speak and close in the same instant."""
+    def behave(attacker):
+        with contextlib.ExitStack() as stack:
+            wires, instant = [], (time.monotonic() // 2 + 1) * 2
+            while len(wires) < 4000 and time.monotonic() < instant:
+                wires.append(stack.enter_context(attacker.dial(random.choice([ORDERS, FEEDS]))))
+            time.sleep(max(0, instant - time.monotonic()))
+            for wire in wires:
+                with contextlib.suppress(OSError):
+                    wire.send(volley)
+
+    volley = packet(b"R") * 60 + packet(b"?")
+    attack(trial, behave)
+
+
+@act("hostile-2")
+def handshakes_begun(trial, cluster, network):
+    """The same ClientHello costs its sender nothing. Without tls=1 it is only junk."""
+    hello = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), hello, server_hostname="venue").do_handshake()
+    data = hello.read()
+    flood(trial, [ORDERS, FEEDS], lambda attacker, port: data, secure=False, most=4000)
+
+
+@act("hostile-2")
+def waste_sent_before_any_login(trial, cluster, network):
+    kinds = b"\xff\xff+" + bytes(65_000), packet(b"R") * 999, packet(b"+", bytes(65_000)) * 16
+    flood(trial, [ORDERS, FEEDS, QUERIES], lambda attacker, port: random.choice(kinds))
+
+
+@act("hostile-2")
+def logins_garbled(trial, cluster, network):
+    """Wrong passwords for any session, also by FIX, and such openings with a few bytes changed. A thread that throws ends its process."""
+    def garbled(attacker, port):
+        data = bytearray((fix_logon if port == CLEARING else login)(random.randrange(1_000_000), "guess"))
+        for _ in range(random.randrange(4)):
+            data[random.randrange(len(data))] = random.choice(b"\0\1\xff\x80 -=09")
+        return data
+
+    flood(trial, [ORDERS, FEEDS, QUERIES, CLEARING], garbled)
+
+
+@act("hostile-2")
+def logins_repeated_without_end(trial, cluster, network):
+    """With the right password. Some ask for old responses, and some for one that is yet to come."""
+    flood(trial, [ORDERS, ORDERS, FEEDS, QUERIES], lambda attacker, port: login(attacker.session, first=random.choice([0, random.randrange(100_000), 10**12]) * (port == ORDERS)))
+
+
+@act("hostile-2")
+def extreme_requests_sent(trial, cluster, network):
+    """Orders keep to the book that the record leaves out."""
+    def behave(attacker):
+        port, templates = random.choice([(ORDERS, (1, 2, 3, 4, 5, 23, 40)), (FEEDS, (200, 201)), (QUERIES, (230, 231, 232))])
+        wire, _, first = attacker.enter(port)
+        with wire:
+            for order in range(first, first + 100):
+                template, fields = random.choice(templates), struct.pack("<6q", *random.choices(EXTREMES, k=6))
+                head = struct.pack("<qqh", order, 0, trial.options.books + 1) if template == 1 else struct.pack("<q", order)
+                body = (struct.pack("<hB", random.choice(EXTREMES[:6]), random.randrange(5)) if port == FEEDS else head) + fields[:random.choice((8, 20, 29, 32, 39, 48))]
+                wire.sendall(request(template, f"{len(body)}s", body))
+            time.sleep(0.05)
+
+    attack(trial, behave)
+
+
+@act("hostile-2")
+def orders_sent_without_end(trial, cluster, network):
+    """Sound ones, the client's own Sheds, and late ones, which get long turns and cheap credits as do the cancels behind them."""
+    def behave(attacker):
+        wire, _, first = attacker.enter(ORDERS)
+        ids = iter(range(first, 1 << 60))
+        late = lambda order: request(4, "qh", order, 0) if order % 8 else bid(trial, order, IMMEDIATE_OR_CANCEL, deadline=1)
+        make = [lambda order: bid(trial, order, IMMEDIATE_OR_CANCEL), lambda order: request(5, "q", order), late][attacker.number % 3]
+        send_for_ever(wire, lambda: b"".join(make(next(ids)) for _ in range(500)))
+
+    attack(trial, behave)
+
+
+@act("hostile-2")
+def subscriptions_churned(trial, cluster, network):
+    """To every book that could exist, from a snapshot and from its start. One attacker asks for the listings instead."""
+    churn = b"".join(request(201, "h", book) + request(200, "hBq", book, 1, first) for first in (0, 1) for book in range(1, 1024))
+    attack(trial, lambda attacker: ask_for_ever(attacker, *((FEEDS, churn) if attacker.number else (QUERIES, request(231, "qq", 1, 0) * 10))))
+
+
+@act("hostile-2")
+def deep_snapshots_asked_for(trial, cluster, network):
+    """Of 40,000 orders at one price, in each view."""
+    book, (wire, packets, first) = trial.options.books + 1, Attacker(trial, 8).enter(ORDERS)
+    wire.settimeout(30)
+    outcomes = (payload for kind, payload in packets if kind == b"S" and struct.unpack_from("<q", payload, 24)[0])
+    for start in range(first, first + 40_000, 200):
+        wire.sendall(b"".join(bid(trial, order, GOOD_TILL_CANCEL) for order in range(start, start + 200)))
+        if refused := [outcome for _, outcome in zip(range(200), outcomes) if outcome[2] != 103]:
+            raise RuntimeError(f"the deep book could not be made: {refused[0].hex()}")
+    views = b"".join(request(200, "hBq", book, view, 0) + request(201, "h", book) for view in (1, 2, 3))
+    attack(trial, lambda attacker: ask_for_ever(attacker, FEEDS, views))
+    wire.close()
+
+
+def ask_for_ever(attacker, port, questions, connections=16):
+    """On several connections at once, whose answers are read and dropped."""
+    with contextlib.ExitStack() as stack:
+        unsent = {stack.enter_context(attacker.enter(port)[0]): b"" for _ in range(connections)}
+        while True:
+            for wire, rest in unsent.items():
+                wire.settimeout(0.001)
+                with contextlib.suppress(socket.timeout):
+                    unsent[wire] = (rest or questions)[wire.send(rest or questions):]
+                with contextlib.suppress(socket.timeout):
+                    if not wire.recv(1 << 20):
+                        return

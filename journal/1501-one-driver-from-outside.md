@@ -1,0 +1,18 @@
+# 1501: One driver from outside
+
+**Problem.** `testing/audit` was a third client and driver, of 1,934 lines, which no build ran. `testing/attack` had 725 lines, and passed no verdict.
+
+**Choice.** The outsider took over what only they did, and both were deleted. Commit 6a59cdfa4 has them. None of this is in the schedule `short`, which CI runs.
+
+| Only they | Now |
+|---|---|
+| Read each sequencer's files, and the stream's order | `audit=1`, judged by `annex/replay.py` |
+| Held responses and feeds against `meridian replay`, and its hash against the replicas' | The same. Drop copy is held against the responses, as before, and so only indirectly against the replay |
+| Allowed a replica's fault 50 ms, and a recovery 15 s | `audit=1`. Without it the limits are still 100 ms and 30 s |
+| Timed the restart of front ends for market data and FIX | The act `front-ends-of-each-kind-killed`. It waits until they say that they are ready, where the audit waited for a login |
+| Gave every role processes of its own | `layout=spread` |
+| Sent volleys, handshakes, junk before a login, garbled logins, extreme fields, floods of orders, churning subscriptions and requests for deep snapshots | The schedule `hostile-2`, which has a verdict |
+
+The audit's other checks had their like in the outsider already. Its fixed combinations of faults have given way to `wild`.
+
+Three things were not carried over. The attacks' report of the busiest threads and of memory was no check. Guesses at passwords from millions of addresses need more than the outsider's network has. `slow_link.py` measured waits at four rates, where the act `front-end-link-narrow` judges one.
