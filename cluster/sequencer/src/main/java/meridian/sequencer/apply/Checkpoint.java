@@ -2,7 +2,7 @@ package meridian.sequencer.apply;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
+import meridian.platform.disk.LeadingChecksum;
 import meridian.protocol.version.KnownVersions;
 import meridian.sequencer.numbering.NumberingState;
 import meridian.sequencer.raft.RaftMember;
@@ -21,12 +21,12 @@ public record Checkpoint(Position position, Membership membership, NumberingStat
         position.encode(out);
         membership.encode(out);
         state.encode(out);
-        return out.putInt(0, checksum(out.array())).array();
+        return out.putInt(0, LeadingChecksum.of(out.array())).array();
     }
 
     public static Checkpoint decode(byte[] bytes) throws IOException {
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        if (bytes.length < 2 * Integer.BYTES || in.getInt() != checksum(bytes)) {
+        if (bytes.length < 2 * Integer.BYTES || in.getInt() != LeadingChecksum.of(bytes)) {
             throw new IOException("the checkpoint's checksum is wrong");
         }
         KnownVersions.ALL.require(in.getInt(), "the checkpoint");
@@ -35,11 +35,5 @@ public record Checkpoint(Position position, Membership membership, NumberingStat
             throw new IOException("the checkpoint's tables do not match their hash");
         }
         return checkpoint;
-    }
-
-    private static int checksum(byte[] bytes) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
-        return (int) crc.getValue();
     }
 }

@@ -9,9 +9,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.CRC32C;
 import meridian.platform.Node;
 import meridian.platform.Setting;
+import meridian.platform.disk.LeadingChecksum;
 import meridian.platform.disk.SharedDisk;
 import meridian.sequencer.peer.Lives;
 import meridian.sequencer.raft.engine.LogStore.SavedVote;
@@ -152,7 +152,7 @@ public final class FileStorage implements RaftStorage {
             return Lives.UNKNOWN;
         }
         ByteBuffer saved = ByteBuffer.wrap(Files.readAllBytes(livesFile));
-        if (saved.remaining() >= Integer.BYTES && saved.getInt() == checksum(saved.array())) {
+        if (saved.remaining() >= Integer.BYTES && saved.getInt() == LeadingChecksum.of(saved.array())) {
             return Lives.decode(saved);
         }
         node.admin().event("damage", 0, livesFile + " fails its checksum; its peers will say what it held");
@@ -163,13 +163,8 @@ public final class FileStorage implements RaftStorage {
     public void saveLives(Lives lives) throws IOException {
         ByteBuffer out = ByteBuffer.allocate(Integer.BYTES + lives.encodedBytes());
         lives.encode(out.position(Integer.BYTES));
-        SharedDisk.replace(livesFile, out.putInt(0, checksum(out.array())).array());
-    }
-
-    private static int checksum(byte[] bytes) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
-        return (int) crc.getValue();
+        SharedDisk.replace(
+                livesFile, out.putInt(0, LeadingChecksum.of(out.array())).array());
     }
 
     @Override
