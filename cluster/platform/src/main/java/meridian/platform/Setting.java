@@ -3,8 +3,7 @@ package meridian.platform;
 /** The keys of the cluster file's {@code [settings]} table, which spells them in lower case. */
 public enum Setting {
     // A thread that spins need not be woken. It is off because each one on the order path then takes a whole processor.
-    // Set it
-    // to about 2,000 where each has a processor to itself (journal/247).
+    // Set it to about 2,000 where each has a processor to itself (journal/247).
     SPIN_US(0, 0, 1_000_000, "How long a thread on the order path looks for more work before it sleeps"),
 
     // Sequencer

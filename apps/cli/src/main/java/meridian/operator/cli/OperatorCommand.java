@@ -25,6 +25,8 @@ public abstract class OperatorCommand extends ClusterCommand {
             description = "The operator's session. Default: $MERIDIAN_OPERATOR_SESSION, else 1.")
     private int sessionId;
 
+    // Lets a command through while a program has the session; there is no gain in speed. It is off because that program
+    // is logged out in the middle of its work. Give it when that program is hung or must stop (journal/bugs/U19).
     @Option(names = "--take-over", description = "Log in even if that logs another program out of the session.")
     private boolean takesOver;
 

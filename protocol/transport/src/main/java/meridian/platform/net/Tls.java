@@ -27,6 +27,8 @@ public final class Tls {
     /** Plain TCP to any address. Whoever can watch the network can read the passwords. */
     public static final Tls INSECURE = new Tls(() -> null);
 
+    // Lets a client do without keys beyond loopback. It is off because the passwords then cross the network in plain
+    // text. Set it only for a test on a closed network (journal/bugs/U14).
     static final String INSECURE_VARIABLE = "MERIDIAN_INSECURE";
 
     /** A client's handshake may wait behind thousands, at both ends. Giving it up would waste what has been done, and add another. */

@@ -72,6 +72,8 @@ public final class RestoreCommand extends ClusterCommand {
             description = "Only these nodes of the cluster file. It needs --sequence, so that all machines end alike.")
     private List<String> names;
 
+    // Restores a backup whose older objects are damaged, and copies less; that gain was not measured. It is off because
+    // clients can then resume from no earlier number. Give it only if a whole restore fails (journal/670).
     @Option(
             names = "--without-history",
             description =

@@ -116,6 +116,8 @@ public final class UpgradeCommands {
 
     @Command(name = "snapshot", description = "Have the snapshotters save the state now, and wait for it.")
     public static final class Snapshot extends ClusterCommand {
+        // Keeps the history from getting a binary too soon. It is off because an ordinary snapshot should not wait for
+        // a database. Give it in a roll that follows a switch of rules or version (journal/bugs/CM9).
         @Option(
                 names = "--await-history",
                 description =

@@ -14,6 +14,8 @@ abstract class TraderCommand extends ClusterCommand {
             description = "Whose session. Default: $MERIDIAN_SESSION, else 11, the first of the example's traders.")
     private int sessionId;
 
+    // Lets a command through while a program has the session; there is no gain in speed. It is off because that program
+    // is logged out, which can cancel its orders. Give it when that program is hung or must stop (journal/bugs/LB6).
     @Option(names = "--take-over", description = "Make a request even if that logs another program out of the session.")
     private boolean takesOver;
 

@@ -87,6 +87,8 @@ public final class AccountCommands {
                         "Its resting orders on perpetuals hold enough to stand through such a move of the mark. Default: ${DEFAULT-VALUE}.")
         private int firmBps;
 
+        // Spares the core a copy of each transfer and liquidation for this session. It is off because a trader would
+        // then miss its own liquidation. Give it for an account that needs over 64 sessions (journal/bugs/U4).
         @Option(
                 names = "--orders-only",
                 description =
