@@ -475,6 +475,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1341](1341-a-second-reading.md) What a second reading found in the newest changes
 - [1500](1500-three-modules-and-one-repair.md) Three modules, one repair and the long files
 - [1501](1501-one-driver-from-outside.md) One driver from outside
+- [1502](1502-what-an-idle-venue-does.md) What an idle venue does
 - [1520](1520-a-shorter-manual.md) A shorter manual
 - [1460](1460-a-memory-that-web-servers-share.md) The web servers share a memory at the ports for market data
 - [1461](1461-tags-in-mapped-files.md) Tags in mapped files

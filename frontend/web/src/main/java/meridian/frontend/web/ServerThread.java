@@ -31,7 +31,7 @@ final class ServerThread implements Runnable, Executor {
     ServerThread(NettyClientNetwork network, Endpoints endpoints) {
         duties = new DutyLoop(new SharingNetwork(network, Clock.SYSTEM));
         sockets = network.eventLoop();
-        topics = new Streams(endpoints);
+        topics = new Streams(endpoints, sockets);
     }
 
     /** Null on any other thread. */
@@ -42,7 +42,6 @@ final class ServerThread implements Runnable, Executor {
     @Override
     public void run() {
         CURRENT.set(this);
-        execute(() -> topics.publish(sockets));
         duties.run();
     }
 

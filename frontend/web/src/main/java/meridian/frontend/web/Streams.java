@@ -17,12 +17,15 @@ final class Streams {
     private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
     private final Endpoints venue;
+    private final ScheduledExecutorService eventLoop;
     private final Queue<Topic> unpublished = new ArrayDeque<>();
     private final Queue<Subscriber> unflushed = new ArrayDeque<>();
     private final Map<String, Topic> topics = new HashMap<>();
+    private boolean isPublishing;
 
-    Streams(Endpoints venue) {
+    Streams(Endpoints venue, ScheduledExecutorService eventLoop) {
         this.venue = venue;
+        this.eventLoop = eventLoop;
     }
 
     Topic find(String name, String category) {
@@ -33,14 +36,16 @@ final class Streams {
     void join(Topic topic, Subscriber subscriber) {
         topics.put(topic.name, topic);
         topic.subscribers.add(subscriber);
+        if (!isPublishing) {
+            publishAfter(PUBLISH_MILLIS);
+        }
     }
 
     /**
-     * Goes on for ever, in rounds: each topic's news, then one write to each subscriber, and then a pause. The loop reads its sockets before a
+     * Goes on while there is any topic, in rounds: each topic's news, then one write to each subscriber, and then a pause. The loop reads its sockets before a
      * task that is scheduled for now, which it does not before one that is merely queued.
      */
-    @SuppressWarnings("FutureReturnValueIgnored")
-    void publish(ScheduledExecutorService eventLoop) {
+    private void publish() {
         try {
             if (roundIsOver()) {
                 unpublished.addAll(topics.values());
@@ -55,8 +60,17 @@ final class Streams {
                 }
             }
         } finally {
-            eventLoop.schedule(() -> publish(eventLoop), roundIsOver() ? PUBLISH_MILLIS : 0, TimeUnit.MILLISECONDS);
+            isPublishing = false;
+            if (!topics.isEmpty() || !roundIsOver()) {
+                publishAfter(roundIsOver() ? PUBLISH_MILLIS : 0);
+            }
         }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void publishAfter(long millis) {
+        isPublishing = true;
+        eventLoop.schedule(this::publish, millis, TimeUnit.MILLISECONDS);
     }
 
     private boolean roundIsOver() {
