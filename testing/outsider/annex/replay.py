@@ -39,7 +39,7 @@ def read(directory: Path) -> Evidence:
     for line in (directory / "replay.txt").read_text().splitlines():
         if output := OUTPUT.match(line):
             replayed[output[1], int(output[2]), int(output[3])] = len(records), output[4], output[5]
-        else:
+        elif not line.startswith("meridian: "):  # The driver has reported that failure.
             records.append(line)
     of_the_core = {name for (kind, _, _), (_, name, _) in replayed.items() if kind == FEED}  # Front ends make the other views.
     heard: dict[Place, Message] = {}
@@ -128,7 +128,7 @@ def main(directory: Path) -> None:
     record.counts.update(records=len(evidence.records), messages=len(evidence.heard), disks=len(evidence.disks))
     for check, example in findings(evidence):
         record.expect(False, check, example)
-    for wanted, forged in forgeries(evidence):
+    for wanted, forged in () if record.broken else forgeries(evidence):  # They are made of sound evidence.
         record.counts["forgeries"] += 1
         record.expect(any(check == wanted for check, _ in findings(forged)), "blind", f"a forgery passed the check {wanted}")
     record.report("replay")
