@@ -20,6 +20,8 @@ Not starting a change whose caller has hung up would only have narrowed the gap,
 
 Other changes keep their keys after a 422. A deposit, a reversal and a bust are meant to be repeated until they succeed, and a cancel ends a withdrawal whose approval was refused.
 
+In the first form of this fix, `meridian reference` succeeded for a closed reference, so a script would have taken a paid withdrawal for booked (TS6). It fails now, and the runbooks repeat holds only after the deposits.
+
 ## Test
 
 `BackOfficeTest.aLateCopyOfAHoldThatWasRefusedHoldsNothing` and `TransfersTest.aHoldOfNothingUsesUpItsReferenceUnlessTheRealOneCameFirst`.

@@ -186,7 +186,9 @@ class BackOfficeTest {
 
         assertThat(List.of(late.status(), late.text("code"))).containsExactly(422, "AlreadyRefused");
         assertThat(second.get("/withdrawals/lea-out").status()).isEqualTo(404);
-        assertThat(succeed("reference lea-out")).contains("a hold that was refused");
+        Shell.Result reference = Shell.on(cluster.directory(), "reference lea-out");
+        assertThat(reference.output()).contains("a hold that was refused");
+        assertThat(reference.status()).isEqualTo(1);
         assertThat(balance(account)).isEqualByComparingTo("20");
         assertThat(eventsSoFar())
                 .noneMatch(event -> event.path("reference").asText().contains("lea-out"));

@@ -80,7 +80,7 @@ public record Booking(TransferKind kind, int accountId, Asset asset, long atoms,
     }
 
     /** Whether it only uses up the reference of a hold that was refused. */
-    static boolean isClosing(Transfer transfer) {
+    public static boolean isClosing(Transfer transfer) {
         return transfer.kind() == TransferKind.Withdrawal && transfer.amount() == 0;
     }
 

@@ -116,7 +116,9 @@ public final class MoneyCommands {
         }
     }
 
-    @Command(name = "reference", description = "Show what a transfer's reference did. It fails if that is unused.")
+    @Command(
+            name = "reference",
+            description = "Show what a transfer's reference did. It fails if no transfer has that one.")
     public static final class Reference extends OperatorCommand {
         @Parameters(paramLabel = "TEXT", description = "Exactly as it was given to --reference.")
         private String text;
@@ -128,6 +130,7 @@ public final class MoneyCommands {
         public Integer call() {
             // Unchecked, since older releases carried out transfers under references that are refused now.
             long number = isNumber ? Decimals.parse(text, 0) : ReferenceText.number(text);
+            requireNotClosed(number);
             String transfer = find(venue(), number)
                     .or(() -> isNumber ? Optional.empty() : findHeld())
                     .orElseThrow(() -> new OperatorException("no transfer with the reference '" + text
@@ -138,10 +141,21 @@ public final class MoneyCommands {
             return 0;
         }
 
-        private Optional<String> findHeld() {
+        /** A script that checks a custodian's list must not take a refused hold for one that is booked. */
+        private void requireNotClosed(long number) {
             long now = venue().presentSequence();
-            return venue().query(client -> Withdrawals.describe(client.atLeast(now), text))
-                    .or(() -> find(venue(), ReferenceText.number(ReferenceText.HOLD + text)));
+            if (venue().query(client -> client.atLeast(now).transfer(number))
+                    .filter(Booking::isClosing)
+                    .isPresent()) {
+                throw new OperatorException("nothing was moved under '" + text
+                        + "'. It belongs to a hold that was refused, so a new try needs another reference");
+            }
+        }
+
+        private Optional<String> findHeld() {
+            requireNotClosed(ReferenceText.number(ReferenceText.HOLD + text));
+            long now = venue().presentSequence();
+            return venue().query(client -> Withdrawals.describe(client.atLeast(now), text));
         }
     }
 
