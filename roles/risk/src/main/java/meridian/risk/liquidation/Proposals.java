@@ -1,6 +1,5 @@
 package meridian.risk.liquidation;
 
-import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import org.agrona.collections.IntArrayList;
@@ -10,9 +9,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Proposals {
     private static final long COUNT_BITS = 0xFFFF_FFFFL;
 
-    private final Proposer proposer;
+    private final Duplicates duplicates;
     private final PoolIds ids;
-    private final AtomicLong sent;
     private final IntArrayList nobody = new IntArrayList();
     private final UnsafeBuffer message =
             new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + LiquidateEncoder.BLOCK_LENGTH]);
@@ -21,11 +19,9 @@ final class Proposals {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final LiquidateEncoder liquidate = new LiquidateEncoder().wrapAndApplyHeader(message, 0, header);
 
-    /** @param sent counts the messages */
-    Proposals(Proposer proposer, PoolIds ids, AtomicLong sent) {
+    Proposals(Duplicates duplicates, PoolIds ids) {
         this.ids = ids;
-        this.proposer = proposer;
-        this.sent = sent;
+        this.duplicates = duplicates;
     }
 
     /** On no book, unless it takes one to name the pool. */
@@ -55,9 +51,8 @@ final class Proposals {
             }
             liquidate.line(ranking == null ? 0 : ranking.line()).joining(joining);
             header.blockLength(ranking == null ? LiquidateEncoder.lineEncodingOffset() : LiquidateEncoder.BLOCK_LENGTH);
-            proposer.propose(ranking == null ? withoutLine : message);
+            duplicates.offer(ranking == null ? withoutLine : message);
         }
-        sent.addAndGet(messages);
         return messages;
     }
 }
