@@ -21,11 +21,15 @@ final class OutputBatch implements ChunkWriter.Contents {
     private static final int SLAB_WORDS = 1 << SLAB_BITS;
     private static final int WORDS_PER_LINE = 8;
     private static final int FETCHED_TOGETHER = 64;
+    private static final int DIGIT_BITS = 11;
+    private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
 
     private long[][] slabs = {};
     /** Stream, then offset: sorting these groups the messages and keeps each stream in order. */
     private long[] entries = new long[1024];
 
+    private long[] spareEntries = new long[entries.length];
+    private final int[] starts = new int[1 << DIGIT_BITS];
     private int count;
     private int end;
     private long sum;
@@ -61,6 +65,7 @@ final class OutputBatch implements ChunkWriter.Contents {
         }
         if (count == entries.length) {
             entries = Arrays.copyOf(entries, 2 * count);
+            spareEntries = new long[entries.length];
         }
         if (end >>> SLAB_BITS == slabs.length) {
             slabs = Arrays.copyOf(slabs, slabs.length + 1);
@@ -72,7 +77,7 @@ final class OutputBatch implements ChunkWriter.Contents {
     /** The memory that it has taken since it was last asked. It keeps all that it takes. */
     long takeGrowth() {
         long before = countedBytes;
-        countedBytes = ((long) slabs.length * SLAB_WORDS + entries.length) * Long.BYTES;
+        countedBytes = ((long) slabs.length * SLAB_WORDS + 2L * entries.length) * Long.BYTES;
         return countedBytes - before;
     }
 
@@ -82,7 +87,7 @@ final class OutputBatch implements ChunkWriter.Contents {
 
     @Override
     public long drainTo(ChunkWriter chunk) throws IOException {
-        Arrays.sort(entries, 0, count);
+        sortByStream();
         for (int i = 0; i < count; i++) {
             if (i % FETCHED_TOGETHER == 0) {
                 fetch(i, Math.min(count, i + FETCHED_TOGETHER));
@@ -98,6 +103,38 @@ final class OutputBatch implements ChunkWriter.Contents {
         end = 0;
         sum = 0;
         return total;
+    }
+
+    /** A radix sort, which keeps each stream in the order of its offsets. It skips the bits in which no two streams differ. */
+    private void sortByStream() {
+        long differing = 0;
+        for (int i = 0; i < count; i++) {
+            differing |= entries[i] ^ entries[0];
+        }
+        for (differing &= ~OFFSET_MASK; differing != 0; ) {
+            int shift = Long.numberOfTrailingZeros(differing);
+            sortByDigit(shift);
+            differing &= ~((long) DIGIT_MASK << shift);
+        }
+    }
+
+    private void sortByDigit(int shift) {
+        long[] from = entries;
+        long[] to = spareEntries;
+        Arrays.fill(starts, 0);
+        for (int i = 0; i < count; i++) {
+            starts[(int) (from[i] >>> shift) & DIGIT_MASK]++;
+        }
+        for (int digit = 0, start = 0; digit < starts.length; digit++) {
+            int those = starts[digit];
+            starts[digit] = start;
+            start += those;
+        }
+        for (int i = 0; i < count; i++) {
+            to[starts[(int) (from[i] >>> shift) & DIGIT_MASK]++] = from[i];
+        }
+        entries = to;
+        spareEntries = from;
     }
 
     /** In sorted order each message is a wait for memory. These waits overlap; those of a copy would not. */
