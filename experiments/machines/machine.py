@@ -8,6 +8,7 @@ machine.py favour OUT FOR                every 3 s, gives deciding threads the n
 machine.py pack OUT FROM FOR             after the run: keeps only that span, compressed
 """
 import contextlib
+import functools
 import itertools
 import json
 import lzma
@@ -15,6 +16,7 @@ import os
 import shutil
 import signal
 import socket
+import ssl
 import struct
 import subprocess
 import sys
@@ -38,9 +40,21 @@ def marks_of(out: Path) -> Path:
     return Path("/dev/shm") / ("marks" + str(out).replace("/", "-"))
 
 
+@functools.cache
+def operator_tls() -> ssl.SSLContext | None:
+    key = next(Path("keys/operators").glob("*.key"), None)
+    if key is None:
+        return None
+    context = ssl.create_default_context(cafile="keys/authorities/nodes.pem")
+    context.check_hostname = False
+    context.load_cert_chain(key.with_suffix(".pem"), key)
+    return context
+
+
 def status(node: Node) -> dict[str, Any]:
+    address = f"{'https' if operator_tls() else 'http'}://{node['host']}:{node['port']}/status"
     try:
-        with urllib.request.urlopen(f"http://{node['host']}:{node['port']}/status", timeout=0.3) as answer:
+        with urllib.request.urlopen(address, timeout=0.3, context=operator_tls()) as answer:
             return dict(json.load(answer))
     except (OSError, ValueError):
         return {}

@@ -10,11 +10,13 @@ import meridian.core.fixture.RiskReplicas;
 import meridian.core.fixture.Sender;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.Side;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** In a wave of liquidations, three risk replicas cost the sequence little more than one, and any of them is enough. */
+@Tag("slow")
 class DuplicateProposalsTest {
     private static final int BOOK = 1;
     private static final int TRADERS = 20_000;
