@@ -20,7 +20,7 @@ final class HoldingIndex {
 
     HoldingIndex(Store store, Accounts accounts) {
         Account neighbour = new Account(accounts);
-        buckets = new Buckets(store, (owner, from, to) -> {
+        buckets = new Buckets(store, accounts, (owner, from, to) -> {
             invariant(neighbour.moveTo(owner).holdingsBlock() == from, "a block knows its owner");
             neighbour.setHoldingsBlock(to);
         });

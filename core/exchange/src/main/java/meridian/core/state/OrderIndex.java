@@ -26,7 +26,7 @@ final class OrderIndex {
 
     OrderIndex(Store store, Accounts accounts) {
         Account neighbour = new Account(accounts);
-        buckets = new Buckets(store, (owner, from, to) -> {
+        buckets = new Buckets(store, accounts, (owner, from, to) -> {
             invariant(neighbour.moveTo(owner).indexBlock() == from, "a block knows its owner");
             neighbour.setIndexBlock(to);
         });

@@ -72,6 +72,11 @@ public abstract class Blocks extends SummedSlabs {
         return number < 0 ? 0 : block(bits, slabStarts[bits].getInt(number >> BITS - bits) + (number << bits) % WORDS);
     }
 
+    /** Who has that block, or {@link #NOBODY}. */
+    final int lastOwner(int bits) {
+        return owners[bits].isEmpty() ? NOBODY : owners[bits].getInt(owners[bits].size() - 1);
+    }
+
     /** Returns the owner whose block has been moved into its place, or {@link #NOBODY}. */
     public int give(long block) {
         int bits = bits(block);

@@ -24,6 +24,7 @@ public final class Buckets extends Blocks {
     private static final long EACH_BYTE = 0x0101_0101_0101L;
     private static final long IN_USE = 0x80 * EACH_BYTE;
     private static final int OVERFLOW_SHIFT = SLOTS * Byte.SIZE;
+    private static final int FETCHED_TO_RESIZE = 256;
     private static final String WHOLE = "an index loses no entry";
 
     /** Is told when its block has been moved, to fill a gap. */
@@ -33,9 +34,13 @@ public final class Buckets extends Blocks {
     }
 
     private final Owners owners;
+    private final Table rowsOfOwners;
+    private final WantedLines wanted;
 
-    public Buckets(Store store, Owners owners) {
+    public Buckets(Store store, Table rowsOfOwners, Owners owners) {
         super(store);
+        this.rowsOfOwners = rowsOfOwners;
+        this.wanted = store.wanted;
         this.owners = owners;
     }
 
@@ -144,13 +149,18 @@ public final class Buckets extends Blocks {
             return take(SMALLEST_BITS, owner);
         }
         long block = take(bits(old) + (entries * Words.PER_LINE > 1 << bits(old) ? 1 : -1), owner);
+        long last = last(bits(old));
+        wantFirst(old, FETCHED_TO_RESIZE);
+        wantFirst(block, FETCHED_TO_RESIZE);
+        wantFirst(last, FETCHED_TO_RESIZE);
+        rowsOfOwners.want(lastOwner(bits(old)));
+        wanted.fetch();
         for (int bucket = start(old); bucket < end(old); bucket += Words.PER_LINE) {
             check(slab(bucket >>> BITS), offset(bucket));
             for (long used = getLong(bucket) & IN_USE; used != 0; used &= used - 1) {
                 add(block, getLong(bucket + word(used)));
             }
         }
-        long last = last(bits(old));
         int moved = give(old);
         if (moved != NOBODY) {
             owners.onMoved(moved, last, old);
