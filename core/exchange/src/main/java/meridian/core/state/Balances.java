@@ -64,7 +64,9 @@ public final class Balances extends AccountTable {
     /** Credits what an order on this side of a spot book would hold. The caller has noted the order. */
     long creditHeld(Account account, BookSide spot, long amount) {
         asked.findHeld(account, spot);
-        touchedAccounts.addIf(oneIfZero(spot.heldAsset() ^ Assets.MARGIN_ASSET), account.id(), 0, asked.row());
+        if (touchedAccounts.isFollowed()) {
+            touchedAccounts.addIf(oneIfZero(spot.heldAsset() ^ Assets.MARGIN_ASSET), account.id(), 0, asked.row());
+        }
         return creditAsked(account, spot.heldAsset(), amount);
     }
 
@@ -93,6 +95,12 @@ public final class Balances extends AccountTable {
     /** For an account whose order is in hand. One that holds another asset than cash matters to its margin only by being its first. */
     void noteOrder(Account account, BookSide side, int holding) {
         changed.add(account);
+        if (touchedAccounts.isFollowed()) {
+            noteTouched(account, side, holding);
+        }
+    }
+
+    private void noteTouched(Account account, BookSide side, int holding) {
         int matters = oneIfZero(side.heldAsset() ^ Assets.MARGIN_ASSET) | oneIfZero(account.openOrders());
         touchedAccounts.addIf(matters, account.id(), side.instrument.id() * side.instrument.perpetualBit(), holding);
     }

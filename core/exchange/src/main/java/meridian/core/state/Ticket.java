@@ -208,7 +208,9 @@ public final class Ticket {
             position.removeIfFlat(account, side);
         } else {
             held.removeIfEmpty(account);
-            state.touched.addIf(Balances.oneIfZero(account.openOrders()), account.id(), 0, 0);
+            if (state.touched.isFollowed()) {
+                state.touched.addIf(Balances.oneIfZero(account.openOrders()), account.id(), 0, 0);
+            }
         }
     }
 

@@ -18,6 +18,11 @@ public final class TouchedAccounts {
     private long tellAt = Long.MAX_VALUE;
     private Runnable follower;
 
+    /** If not, nothing need be added. */
+    boolean isFollowed() {
+        return follower != null;
+    }
+
     /** For a change to no position. */
     public void add(int account) {
         addIf(1, account, 0, 0);
