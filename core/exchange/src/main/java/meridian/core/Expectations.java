@@ -65,14 +65,7 @@ final class Expectations {
                 replace.moveTo(start);
                 prefetch.expectChange(session, replace.orderRef(), replace.price());
             }
-            case LiquidateDecoder.TEMPLATE_ID -> {
-                proposal.wrap(buffer, start + BLOCK, 0, SCHEMA);
-                prefetch.expectLiquidation(
-                        proposal.accountId(),
-                        proposal.liquidationCount(),
-                        proposal.instrumentId(),
-                        proposal.counterparties(0));
-            }
+            case LiquidateDecoder.TEMPLATE_ID -> addProposal(start);
             case OnceDecoder.TEMPLATE_ID -> {
                 prefetch.expectNonce(
                         session, once.wrap(buffer, start + BLOCK, 0, SCHEMA).nonce());
@@ -88,6 +81,17 @@ final class Expectations {
         order.moveTo(start);
         prefetch.expectOrder(
                 session, order.clientOrderId(), order.instrumentId(), order.side(), order.price(), order.quantity());
+    }
+
+    /** For a header that is in hand. */
+    private void addProposal(int start) {
+        proposal.wrap(buffer, start + BLOCK, 0, SCHEMA);
+        int book = proposal.instrumentId();
+        prefetch.expectLiquidation(proposal.accountId(), proposal.liquidationCount(), book, proposal.counterparties(0));
+        int joining = header.blockLength() < LiquidateDecoder.BLOCK_LENGTH ? 0 : proposal.joining();
+        for (int bits = joining; bits != 0; bits &= bits - 1) {
+            prefetch.expectJoining(proposal.counterparties(Integer.numberOfTrailingZeros(bits)), book);
+        }
     }
 
     private void addQuotes(int session, int start) {

@@ -33,6 +33,8 @@ public final class ReadAhead implements RecordHandler {
     private final Held[] records = Stream.generate(Held::new).limit(RECORDS).toArray(Held[]::new);
     private int held;
     private int usedBytes;
+    /** A proposal counts as a short request, since most of its length is names that are never used. */
+    private int requestBytes;
 
     private static final class Held {
         long sequence;
@@ -73,7 +75,8 @@ public final class ReadAhead implements RecordHandler {
         record.start = usedBytes;
         record.length = length;
         usedBytes += BitUtil.align(length, SLOT_BYTES);
-        if (++held == RECORDS || usedBytes >= ENOUGH_BYTES) {
+        requestBytes += fromNode ? SLOT_BYTES : BitUtil.align(length, SLOT_BYTES);
+        if (++held == RECORDS || requestBytes >= ENOUGH_BYTES) {
             flush();
         }
     }
@@ -81,7 +84,7 @@ public final class ReadAhead implements RecordHandler {
     public void flush() {
         int count = held;
         held = 0;
-        usedBytes = 0;
+        usedBytes = requestBytes = 0;
         for (int index = 0; index < count; index++) {
             Held record = records[index];
             expectations.add(record.writerId, record.start);

@@ -28,6 +28,11 @@ public final class DeleveragingLines extends PooledTable {
     private int newest = NONE;
     private int count;
 
+    // The last search and its result, until a name comes or goes. A liquidation asks again for each name of its
+    // proposal.
+    private long searchedLine;
+    private int found;
+
     DeleveragingLines(Store store, PassingState passing) {
         super(store, LAYOUT);
         passing.add(this, RANK, ACCOUNT);
@@ -39,8 +44,10 @@ public final class DeleveragingLines extends PooledTable {
 
     /** Is 0 unless the line has somebody with a lower place than that. */
     public int firstAccount(long line, int belowPlace) {
-        int row = isLine(line) ? byRank.firstFrom(line * PLACES) : NONE;
-        return row != NONE && get(check(row), RANK) - line * PLACES < belowPlace ? getInt(row, ACCOUNT) : 0;
+        int row = isLine(line) ? firstFrom(line) : NONE;
+        return row != NONE && get(checkUnlessTrusting(row), RANK) - line * PLACES < belowPlace
+                ? getInt(row, ACCOUNT)
+                : 0;
     }
 
     public void join(long line, int place, int account) {
@@ -54,7 +61,7 @@ public final class DeleveragingLines extends PooledTable {
     }
 
     public void removeFirst(long line) {
-        remove(byRank.firstFrom(line * PLACES));
+        remove(firstFrom(line));
     }
 
     public void clear() {
@@ -63,7 +70,17 @@ public final class DeleveragingLines extends PooledTable {
         }
     }
 
+    /** The first row of that line or of a later one. */
+    private int firstFrom(long line) {
+        if (line != searchedLine) {
+            found = byRank.firstFrom(line * PLACES);
+            searchedLine = line;
+        }
+        return found;
+    }
+
     private void remove(int row) {
+        searchedLine = 0;
         byRank.remove(check(row));
         linkByAge(getInt(row, OLDER), getInt(row, NEWER));
         set(row, RANK, 0);
@@ -96,6 +113,7 @@ public final class DeleveragingLines extends PooledTable {
 
     @Override
     protected void derive(int row) {
+        searchedLine = 0;
         byRank.add(row);
     }
 

@@ -38,8 +38,13 @@ final class HoldingsPrefetch {
     }
 
     /** What a new order on this side needs. */
-    void expectHeld(int account, int side) {
-        expect(account, keysBySide[side], 1);
+    void expectHeld(int account, BookSide side) {
+        expect(account, side.holdingKey, 1);
+    }
+
+    /** The account's position on any book at all. */
+    void expectPosition(int account, int book) {
+        expect(account, keysBySide[side(book, 0)], 1);
     }
 
     /** What a resting one has named. */

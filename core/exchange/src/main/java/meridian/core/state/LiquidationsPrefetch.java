@@ -1,11 +1,13 @@
 package meridian.core.state;
 
 import meridian.core.store.Numbers;
+import meridian.protocol.sbe.LiquidateDecoder;
 
 /** The part of a {@link Prefetch} that goes from proposals to the accounts and the sweeps of those that will act. */
 final class LiquidationsPrefetch {
     private final Accounts accounts;
     private final Instruments instruments;
+    private final HoldingsPrefetch holdings;
     private final AccountsPrefetch valued;
     private final SweepPrefetch sweeps;
 
@@ -15,21 +17,28 @@ final class LiquidationsPrefetch {
     private final long[] counts;
     private final int[] counterparties;
 
-    LiquidationsPrefetch(State state, AccountsPrefetch valued, SweepPrefetch sweeps, int capacity) {
+    // For each name that joins a line.
+    private final Numbers joining;
+    private final int[] booksOfJoining;
+
+    LiquidationsPrefetch(
+            State state, HoldingsPrefetch holdings, AccountsPrefetch valued, SweepPrefetch sweeps, int capacity) {
         this.accounts = state.accounts;
         this.instruments = state.instruments;
+        this.holdings = holdings;
         this.valued = valued;
         this.sweeps = sweeps;
         books = new Numbers(capacity);
         ids = new int[capacity];
         counts = new long[capacity];
         counterparties = new int[capacity];
+        booksOfJoining = new int[capacity * LiquidateDecoder.counterpartiesLength()];
+        joining = new Numbers(booksOfJoining.length);
     }
 
     void expect(int account, long liquidationCount, int book, int firstCounterparty) {
         if (account > 0 && account <= accounts.highestRow()) {
-            valued.want(account);
-            valued.want(firstCounterparty);
+            accounts.want(account);
             ids[books.size] = account;
             counts[books.size] = liquidationCount;
             counterparties[books.size] = firstCounterparty;
@@ -37,16 +46,29 @@ final class LiquidationsPrefetch {
         }
     }
 
-    int size() {
-        return books.size;
+    /** For a name that joins a line, which it does even if its proposal comes too late. */
+    void expectJoining(int account, int book) {
+        accounts.want(account);
+        booksOfJoining[joining.size] = book;
+        joining.add(account);
     }
 
-    /** Each risk replica proposes the same, so about half come too late. */
+    int size() {
+        return books.size + joining.size;
+    }
+
+    /** Each risk replica proposes the same, so most come too late. */
     void findAccounts() {
+        for (int index = 0; index < joining.size; index++) {
+            holdings.expectPosition(joining.values[index], booksOfJoining[index]);
+        }
+        joining.clear();
         int all = books.size;
         books.clear();
         for (int index = 0; index < all; index++) {
             if (accounts.peek(ids[index], Account.LIQUIDATIONS) == counts[index]) {
+                valued.want(ids[index]);
+                valued.want(counterparties[index]);
                 valued.expect(ids[index]);
                 valued.expect(counterparties[index]);
                 ids[books.size] = ids[index];

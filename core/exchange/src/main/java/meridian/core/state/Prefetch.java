@@ -85,7 +85,7 @@ public final class Prefetch {
         holdings = new HoldingsPrefetch(state, REQUESTS + MOST_ORDERS);
         valued = new AccountsPrefetch(state, 2 * RECORDS);
         sweeps = new SweepPrefetch(state, REQUESTS, MOST_ORDERS);
-        liquidations = new LiquidationsPrefetch(state, valued, sweeps, RECORDS);
+        liquidations = new LiquidationsPrefetch(state, holdings, valued, sweeps, RECORDS);
         resting = new LevelsPrefetch(state, REQUESTS);
         moving = new LevelsPrefetch(state, REQUESTS);
         tags = new TagsPrefetch(state, RECORDS);
@@ -142,6 +142,11 @@ public final class Prefetch {
 
     public void expectLiquidation(int account, long liquidationCount, int instrument, int firstCounterparty) {
         liquidations.expect(account, liquidationCount, instrument, firstCounterparty);
+    }
+
+    /** For one of that proposal's names. */
+    public void expectJoining(int account, int instrument) {
+        liquidations.expectJoining(account, instrument);
     }
 
     /** For a request that needs no more, such as one that has been shed. */
@@ -288,7 +293,7 @@ public final class Prefetch {
             BookSide side = instruments.peekSide(books.values[index], sells[place]);
             if (side != null) {
                 int number = HoldingsPrefetch.side(books.values[index], sells[place]);
-                holdings.expectHeld(owners.account(place), number);
+                holdings.expectHeld(owners.account(place), side);
                 if (listArrival(side, prices[place], quantities[place], resting)) {
                     holdings.expectReceived(owners.account(place), number);
                     if (tags.taken() > 0) {

@@ -43,7 +43,7 @@ public class Request {
         return Short.toUnsignedInt(Bytes.int16(bytes, start + MessageHeaderDecoder.schemaIdEncodingOffset()));
     }
 
-    final int blockLength() {
+    public final int blockLength() {
         return Short.toUnsignedInt(Bytes.int16(bytes, start + MessageHeaderDecoder.blockLengthEncodingOffset()));
     }
 
