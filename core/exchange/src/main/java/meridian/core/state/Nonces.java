@@ -43,9 +43,7 @@ public final class Nonces extends PooledTable {
             return false;
         }
         int row = insert(state.venue.sequence());
-        set(row, SESSION, session);
-        set(row, NONCE, nonce);
-        set(row, MADE_AT, madeAt);
+        hashIn(row, fill(row, SESSION, session) + fill(row, NONCE, nonce) + fill(row, MADE_AT, madeAt));
         enqueue(row);
         if (count > places()) {
             forgetOldest();
@@ -118,10 +116,7 @@ public final class Nonces extends PooledTable {
         oldest = --count == 0 ? NONE : nextByRow.getInt(row);
         state.nonceHorizons.raise(getInt(row, SESSION), get(row, MADE_AT));
         byNonce.remove(row);
-        set(row, SESSION, 0);
-        set(row, NONCE, 0);
-        set(row, MADE_AT, 0);
-        recycle(row);
+        discard(row, weigh(row, SESSION) + weigh(row, NONCE) + weigh(row, MADE_AT));
     }
 
     static int hash(int session, long nonce) {

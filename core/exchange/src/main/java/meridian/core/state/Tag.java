@@ -54,6 +54,18 @@ public final class Tag {
         }
     }
 
+    public long word(int word) {
+        return words[word];
+    }
+
+    /** It leaves the bytes to {@link #unpack}. */
+    public void setWords(long first, long second, long third, long fourth) {
+        words[0] = first;
+        words[1] = second;
+        words[2] = third;
+        words[3] = fourth;
+    }
+
     public boolean isEmpty() {
         return words[0] == 0;
     }
@@ -75,7 +87,7 @@ public final class Tag {
         return (int) (hash >>> Integer.SIZE);
     }
 
-    void unpack() {
+    public void unpack() {
         for (int word = 0; word < WORDS; word++) {
             long bits = words[word] & ((1L << NINTH_SHIFT) - 1);
             bits = (bits & FIRST_28) | ((bits & ~FIRST_28) << 4);

@@ -205,8 +205,7 @@ public final class TagMemory implements TagPages.Entries {
 
     /** For reading ahead. */
     void want(int account, Tag tag) {
-        takePrint(account, tag);
-        index.want(HashIndex.hash(print));
+        index.want(HashIndex.hash(startOfPrint(account, tag.words[0], tag.words[1], tag.words[2], tag.words[3])));
     }
 
     void onTick() {
@@ -246,10 +245,14 @@ public final class TagMemory implements TagPages.Entries {
     }
 
     private void takePrint(int account, long first, long second, long third, long fourth) {
-        print = FIRST_HASH.hashLongLongLongToLong(
-                FIRST_HASH.hashLongLongLongToLong(account, first, second), third, fourth);
+        print = startOfPrint(account, first, second, third, fourth);
         printEnd = PRINT_END.pack(
                 SECOND_HASH.hashLongLongLongToLong(SECOND_HASH.hashLongLongToLong(first, second), third, fourth));
+    }
+
+    private static long startOfPrint(int account, long first, long second, long third, long fourth) {
+        return FIRST_HASH.hashLongLongLongToLong(
+                FIRST_HASH.hashLongLongLongToLong(account, first, second), third, fourth);
     }
 
     /** The address of the account's entry with the fingerprint in hand that comes after so many others, or {@code NONE}. */

@@ -156,6 +156,9 @@ final class TagPages extends PackedTable {
             int isWritten = ((first - word - WORDS_PER_LINE) & (word - first - LONGEST_ENTRY)) >>> (Integer.SIZE - 1);
             wantWordIf(isFull | isWritten, row * WIDTH + word);
         }
+        int account = (int) state.sessions.peek((int) peekKey(row, WIDTH) >>> KIND_BITS, Session.ACCOUNT);
+        queuedByAccount.wantWordIf(isFull, account >>> 1);
+        queue.wantIf(isFull, row);
     }
 
     /** Likewise: the pages that so many entries may begin. */
@@ -173,11 +176,11 @@ final class TagPages extends PackedTable {
     }
 
     long read(int address) {
-        return get(address / WIDTH, WORD[address % WIDTH]);
+        return getWhole(address / WIDTH, WORD[address % WIDTH]);
     }
 
     void write(int address, long value) {
-        set(address / WIDTH, WORD[address % WIDTH], value);
+        setWhole(address / WIDTH, WORD[address % WIDTH], value);
     }
 
     int sessionAt(int address) {

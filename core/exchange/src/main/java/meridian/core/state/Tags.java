@@ -38,6 +38,12 @@ public final class Tags extends PooledTable {
     private static final Column TYPE = LAYOUT.unsigned("orderType", Layout.ENUM_BITS);
     private static final Column TIME_IN_FORCE = LAYOUT.unsigned("timeInForce", Layout.ENUM_BITS);
     private static final Column[] TEXT = LAYOUT.numbers("text", Tag.WORDS);
+    // The compiler takes no element of an array for a constant.
+    private static final Column TEXT_0 = TEXT[0];
+    private static final Column TEXT_1 = TEXT[1];
+    private static final Column TEXT_2 = TEXT[2];
+    private static final Column TEXT_3 = TEXT[3];
+
     private static final Column ORDER_ID = LAYOUT.number("orderId");
     private static final Column ORDER_REF = LAYOUT.number("orderRef");
 
@@ -118,9 +124,7 @@ public final class Tags extends PooledTable {
 
     /** Likewise. Returns the account. */
     int peekText(int row, Tag into) {
-        for (int word = 0; word < Tag.WORDS; word++) {
-            into.words[word] = peek(row, TEXT[word]);
-        }
+        into.setWords(peek(row, TEXT_0), peek(row, TEXT_1), peek(row, TEXT_2), peek(row, TEXT_3));
         return (int) peek(row, ACCOUNT);
     }
 
@@ -138,19 +142,22 @@ public final class Tags extends PooledTable {
 
     private void give(Order order, OrderType type, Tag tag, boolean renamedUnderSix) {
         int row = insert(state.venue.sequence());
-        set(row, RENAMED_UNDER_SIX, renamedUnderSix);
-        set(row, ACCOUNT, order.account());
-        set(row, SESSION, order.session());
-        set(row, INSTRUMENT, order.instrument());
-        set(row, SELLS, order.sells());
-        set(row, REDUCE_ONLY, order.isReduceOnly());
-        set(row, TYPE, type.value());
-        set(row, TIME_IN_FORCE, order.timeInForce().value());
-        set(row, ORDER_ID, order.id());
-        set(row, ORDER_REF, order.orderRef());
-        for (int word = 0; word < Tag.WORDS; word++) {
-            set(row, TEXT[word], tag.words[word]);
-        }
+        hashIn(
+                row,
+                fill(row, RENAMED_UNDER_SIX, renamedUnderSix ? 1 : 0)
+                        + fill(row, ACCOUNT, order.account())
+                        + fill(row, SESSION, order.session())
+                        + fill(row, INSTRUMENT, order.instrument())
+                        + fill(row, SELLS, order.sells())
+                        + fill(row, REDUCE_ONLY, order.isReduceOnly() ? 1 : 0)
+                        + fill(row, TYPE, type.value())
+                        + fill(row, TIME_IN_FORCE, order.timeInForce().value())
+                        + fill(row, ORDER_ID, order.id())
+                        + fill(row, ORDER_REF, order.orderRef())
+                        + fill(row, TEXT_0, tag.words[0])
+                        + fill(row, TEXT_1, tag.words[1])
+                        + fill(row, TEXT_2, tag.words[2])
+                        + fill(row, TEXT_3, tag.words[3]));
         index(row, tag);
         order.setTag(row);
     }
@@ -234,10 +241,17 @@ public final class Tags extends PooledTable {
 
     /** Fills in the tag's bytes, which are all 0 for {@code NONE}. */
     public void read(int row, Tag tag) {
-        for (int word = 0; word < Tag.WORDS; word++) {
-            tag.words[word] = row == NONE ? 0 : get(checkUnlessTrusting(row), TEXT[word]);
+        if (row == NONE) {
+            tag.setWords(0, 0, 0, 0);
+        } else {
+            readPacked(row, tag);
         }
         tag.unpack();
+    }
+
+    /** Fills in only the tag's words. */
+    public void readPacked(int row, Tag tag) {
+        peekText(checkUnlessTrusting(row), tag);
     }
 
     /** Is empty for {@code NONE}. */
@@ -323,9 +337,7 @@ public final class Tags extends PooledTable {
 
     /** It is valid until the next call. */
     private Tag packedText(int row) {
-        for (int word = 0; word < Tag.WORDS; word++) {
-            packed.words[word] = get(row, TEXT[word]);
-        }
+        peekText(row, packed);
         return packed;
     }
 
@@ -342,7 +354,7 @@ public final class Tags extends PooledTable {
     private boolean matches(int row, int account, Tag tag) {
         long difference = get(row, ACCOUNT) ^ account;
         for (int word = 0; word < Tag.WORDS; word++) {
-            difference |= get(row, TEXT[word]) ^ tag.words[word];
+            difference |= getWhole(row, TEXT[word]) ^ tag.words[word];
         }
         return difference == 0;
     }
@@ -410,7 +422,38 @@ public final class Tags extends PooledTable {
 
     private void remove(int row) {
         byText.remove(row);
-        discard(row);
+        discard(row, weighOrder(row) + weighText(row) + weighEnd(row));
+    }
+
+    // Column by column, since a loop takes several times as long.
+
+    private long weighOrder(int row) {
+        return weigh(row, ACCOUNT)
+                + weigh(row, SESSION)
+                + weigh(row, INSTRUMENT)
+                + weigh(row, SELLS)
+                + weigh(row, REDUCE_ONLY)
+                + weigh(row, TYPE)
+                + weigh(row, TIME_IN_FORCE)
+                + weigh(row, ORDER_ID)
+                + weigh(row, ORDER_REF);
+    }
+
+    private long weighText(int row) {
+        return weigh(row, TEXT_0)
+                + weigh(row, TEXT_1)
+                + weigh(row, TEXT_2)
+                + weigh(row, TEXT_3)
+                + weigh(row, RENAMED_UNDER_SIX);
+    }
+
+    private long weighEnd(int row) {
+        return weigh(row, DUE)
+                + weigh(row, PLACE)
+                + weigh(row, PRICE)
+                + weigh(row, CANCELLED)
+                + weigh(row, FILLED)
+                + weigh(row, FILLED_VALUE);
     }
 
     private void addToCounts(int account, int change) {

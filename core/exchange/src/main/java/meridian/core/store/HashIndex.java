@@ -58,7 +58,7 @@ public final class HashIndex {
         SummedSlabs array = isMoved ? nextSlots : slots;
         int home = home(hash, isMoved ? nextSize : size);
         array.wantWord(home);
-        array.wantWord(home + Words.PER_LINE / 2);
+        array.wantWord(home + Words.PER_LINE - 1);
     }
 
     /** @param value is positive */

@@ -37,6 +37,13 @@ public abstract class PooledTable extends Table {
         recycle(row);
     }
 
+    /** A quicker way, for a caller that has weighed the fields itself. */
+    protected final void discard(int row, long weight) {
+        assert weight == weight(row);
+        hashIn(row, -weight);
+        recycle(row);
+    }
+
     final int takeFree() {
         return free > 0 ? freeRows.getInt(--free) : allocate(highestRow() + 1);
     }

@@ -19,6 +19,11 @@ public final class RowLists {
         return ends.getInt(2 * list + 1);
     }
 
+    /** See {@link Slabs#wantWordIf}. */
+    public void wantIf(int isWanted, int row) {
+        links.wantWordIf(isWanted, row);
+    }
+
     public void append(int list, int row) {
         join(list, ends.getInt(2 * list), row);
         join(list, row, NONE);

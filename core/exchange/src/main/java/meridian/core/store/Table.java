@@ -97,6 +97,34 @@ public abstract class Table extends Rows implements Records {
         }
     }
 
+    /** A quicker {@link #get} for a column that fills its word, and is no constant. */
+    protected final long getWhole(int row, Column column) {
+        assert column.ones() == -1;
+        return word(row, column.word());
+    }
+
+    /** Likewise a quicker {@link #set}. */
+    protected final void setWhole(int row, Column column, long value) {
+        long change = value - getWhole(row, column);
+        Words.add(slabToChange(row, width), start(row, width), column.word(), change);
+        hashIn(row, change * column.weight());
+    }
+
+    /** For one of several fields of a row that has just been taken. The caller adds up the results for {@link #hashIn}. */
+    protected final long fill(int row, Column column, long value) {
+        Words.add(slab(row, column.width()), start(row, column.width()), column.word(), column.pack(value));
+        return value * column.weight();
+    }
+
+    protected final void hashIn(int row, long weight) {
+        store.hash += weight * keyFactor(key(row));
+    }
+
+    /** What one field adds to its row's {@link #weight}. */
+    protected final long weigh(int row, Column column) {
+        return get(row, column) * column.weight();
+    }
+
     protected final void set(int row, Column column, boolean flag) {
         set(row, column, flag ? 1 : 0);
     }
@@ -215,7 +243,7 @@ public abstract class Table extends Rows implements Records {
     final long weight(int row) {
         long sum = 0;
         for (Column column : columns) {
-            sum += get(row, column) * column.weight();
+            sum += (column.ones() == -1 ? getWhole(row, column) : get(row, column)) * column.weight();
         }
         return sum;
     }

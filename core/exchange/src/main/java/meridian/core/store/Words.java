@@ -87,9 +87,19 @@ final class Words {
                     + replace(slab, start, 6, 0)
                     + replace(slab, start, 7, 0);
         }
-        for (int word = PER_LINE; word < width; word++) {
+        if (width >= 2 * PER_LINE) {
+            change += clearFour(slab, start, 8) + clearFour(slab, start, 12);
+        }
+        for (int word = width < 2 * PER_LINE ? PER_LINE : 2 * PER_LINE; word < width; word++) {
             change += replace(slab, start, word, 0);
         }
         store(slab, start, SEAL, load(slab, start, SEAL) + change);
+    }
+
+    private static long clearFour(long[] slab, long start, int first) {
+        return replace(slab, start, first, 0)
+                + replace(slab, start, first + 1, 0)
+                + replace(slab, start, first + 2, 0)
+                + replace(slab, start, first + 3, 0);
     }
 }

@@ -135,10 +135,9 @@ public final class ClearingReports {
     }
 
     private void transcribeTag(Order order) {
-        tags.read(order.tag(), tag);
-        transcript.and(Bytes.int64(tag.bytes, 0), Bytes.int64(tag.bytes, 8));
-        transcript.and(Bytes.int64(tag.bytes, 16), Bytes.int64(tag.bytes, 24));
-        transcript.and(Bytes.int64(tag.bytes, tag.bytes.length - Long.BYTES));
+        tags.readPacked(order.tag(), tag);
+        transcript.and(tag.word(0), tag.word(1));
+        transcript.and(tag.word(2), tag.word(3));
     }
 
     private long timelineName() {

@@ -5,6 +5,7 @@ import static meridian.core.wire.Transcript.key;
 import static meridian.core.wire.Transcript.small;
 import static meridian.core.wire.Transcript.wide;
 
+import meridian.core.state.Tag;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.BookOrderAddedEncoder;
 import meridian.protocol.sbe.BookOrderReducedEncoder;
@@ -31,6 +32,7 @@ final class Encoder {
 
     private final ClusterVersions known;
     private final Draft draft;
+    private final Tag tag = new Tag();
 
     /** By kind of event. */
     private final long[] headers = new long[Transcript.CLEARED + 1];
@@ -248,12 +250,15 @@ final class Encoder {
                 .int64(ClearingFillEncoder.fundingEncodingOffset(), funding)
                 .int64(ClearingFillEncoder.balanceEncodingOffset(), balance);
         if (isTagged) {
-            int tag = ClearingFillEncoder.tagEncodingOffset();
-            draft.int64(tag, next())
-                    .int64(tag + 8, next())
-                    .int64(tag + 16, next())
-                    .int64(tag + 24, next())
-                    .int64(tag + ClearingFillEncoder.tagLength() - Long.BYTES, next());
+            tag.setWords(next(), next(), next(), next());
+            tag.unpack();
+            int at = ClearingFillEncoder.tagEncodingOffset();
+            int last = ClearingFillEncoder.tagLength() - Long.BYTES;
+            draft.int64(at, Bytes.int64(tag.bytes, 0))
+                    .int64(at + 8, Bytes.int64(tag.bytes, 8))
+                    .int64(at + 16, Bytes.int64(tag.bytes, 16))
+                    .int64(at + 24, Bytes.int64(tag.bytes, 24))
+                    .int64(at + last, Bytes.int64(tag.bytes, last));
         }
     }
 
