@@ -156,6 +156,25 @@ class Repeaters:
         random.choice(self.sessions).send(request)
 
 
+class Subscriber(Feed):
+    """Asks to be told where records end, and notes how far it has heard each book by then."""
+
+    def on_accepted(self, timeline: str, first: int) -> None:
+        self.write(b"+whole 0 ")
+        self.unended: set[int] = set()
+        super().on_accepted(timeline, first)
+
+    def on_message(self, message: Message) -> None:
+        super().on_message(message)
+        if "number" in message:
+            self.unended.add(message["instrumentId"])
+
+    def on_notice(self, text: str) -> None:
+        super().on_notice(text)
+        while text.startswith("whole") and self.unended:
+            self.venue.record("whole", book := self.unended.pop(), {"last": self.last[book]})
+
+
 class Accountant(Connection):
     """Asks for its account's margins."""
     port = "queries"
@@ -193,7 +212,7 @@ async def main(venue: Venue) -> None:
         Prices(venue, market.PRICE_FEED): 20, Dealer(venue, market.DEALER): 25, administrator: 8, **dict.fromkeys(speculators, 4),
         **{Taker(venue, each): 1 for each in (FUND, *FIRMS)}, **{Shopper(venue, each): 2 for each in market.SHOPPERS}}
     sessions = [*paces, *repeaters.sessions, Session(venue, market.HOLDING_ACCOUNT)]
-    Feed(venue, market.DEALER, market.BOOKS)
+    Subscriber(venue, market.DEALER, market.BOOKS)
     await until(lambda: all(map(Session.is_settled, sessions)))
     actions = [*(keep(session.work, pace, session) for session, pace in paces.items()), keep(repeaters.work, 10, *repeaters.sessions),
                *(keep(Accountant(venue, each).ask, 5) for each in SPECULATORS)]

@@ -18,7 +18,7 @@ from streams import Streams
 
 MUST_OCCUR = ("released as Stop", "released as Trailing", "cancelled as ParentEnded", "cancelled as PositionClosed", "SetLeverage PositionOpen",
               "ExtendedOrder PositionLimit", "isolated liquidations", "answers with an isolated margin", "repeats of a rejection",
-              "MoveFunds DuplicateReference", "channels beside another")
+              "MoveFunds DuplicateReference", "channels beside another", "ends of records")
 MUST_OCCUR_AT_THE_OFFICE = "office reads", "office sign-up 200", "office bust 200", "office reverse 200", "approvals that raced a cancel"
 LEAVING_A_TAG_FREE = "NotPermitted", "SessionDisabled", "LoginEnded", "RejectedByOperator"
 Pairs = list[tuple[int, int]]
@@ -57,10 +57,18 @@ def check_repeats(record: Record, streams: Streams) -> None:
         before.append(reason)
 
 
+def check_ends_of_records(record: Record, streams: Streams) -> None:
+    for entry in record.entries["whole"]:
+        last, *following = streams.feeds[entry["who"]][entry["message"]["last"] - 1:entry["message"]["last"] + 1]
+        record.counts["ends of records"] += 1
+        record.expect(all(each["sequence"] > last["sequence"] for each in following), "record-not-whole", last, following)
+
+
 def judge(record: Record) -> Streams:
     streams = Streams(record)
     check_fills(record, streams)
     check_repeats(record, streams)
+    check_ends_of_records(record, streams)
     Positions(record, streams).check()
     if record.entries["change"]:
         OfficeAnswers(record, streams).check()

@@ -60,6 +60,7 @@ PLANTS = [
 CUSTOMERS_PLANTS = [
     Plant("a fee is rounded to whole basis points", "wrong-fee", "response", {"instrumentId": SHOP, "liquidity": "Taker"}, {"fee": lambda fee: fee * 10 // 9}),
     Plant("only one side hears of a takeover", "fills-disagree", "response", {"liquidity": "Takeover", "side": "Buy"}, {"side": "Sell"}),
+    Plant("a record is called whole too soon", "record-not-whole", "whole", {}, {"last": lambda number: max(1, number - 1)}),
     Plant("a move is made twice", "moved-twice", "response", {"reason": "DuplicateReference"}, {"is": "Done"}),
     Plant("a rejection leaves its tag free", "outcome-not-final", "response", {"reason": "DuplicateTag"}, {"reason": "InvalidPrice"}),
     Plant("a mode changes under a position", "wrong-leverage", "response", {"reason": "PositionOpen"}, {"is": "Done"}),

@@ -13,7 +13,7 @@ import subprocess
 from typing import Any
 
 from acts import act, others
-from operations import reopen_after_a_loss
+from operations import command, reopen_after_a_loss
 
 from cluster import Stuck
 
@@ -110,6 +110,8 @@ def lose_everything_and_restore(trial: Any, cluster: Any, once_more: bool) -> No
     backup = backup_of(trial)
     with trial.window("held"):
         restore_everything(trial, cluster, backup, once_more)
+        if not command(trial, "resume", "--all").returncode:
+            trial.broken.append(("opened-unconfirmed", "the books could be resumed before anybody had confirmed access"))
         reopen_after_a_loss(trial)
     backup.start()
 
