@@ -473,6 +473,8 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1280](1280-where-the-targets-time-goes.md) Where the target's time goes
 - [1340](1340-tests-that-failed-by-chance.md) Tests that failed by chance
 - [1341](1341-a-second-reading.md) What a second reading found in the newest changes
+- [1480](1480-tiers-of-tests.md) Tiers of tests
+- [1481](1481-more-tests-that-failed-by-chance.md) More tests that failed by chance
 - [1500](1500-three-modules-and-one-repair.md) Three modules, one repair and the long files
 - [1501](1501-one-driver-from-outside.md) One driver from outside
 - [1502](1502-what-an-idle-venue-does.md) What an idle venue does

@@ -23,3 +23,5 @@ A hang of `FixSampleTest` did have a known cause. A thread dump showed the stock
 At load averages over 200, a node of `DurabilityTest` once never became ready, and an order of `ReleaseUpgradeTest` once got `DeadlinePassed`. Both passed afterwards with no fix.
 
 Three more checks each failed once beside other work, and passed afterwards with no fix. The outsider reported `rejected-in-calm`, an order waited 3.1 s on a full link, and no outcome came for 8 s after a relay was cut off.
+
+[Journal 1340](../1340-tests-that-failed-by-chance.md) and [journal 1481](../1481-more-tests-that-failed-by-chance.md) trace and mend later failures of this kind.
