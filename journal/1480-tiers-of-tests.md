@@ -19,4 +19,9 @@ Each has four threads for its collector, where 32 processors gave it 23. The mod
 The search of `recovery.pml` with five records took 445 processor-seconds and 5.2 GB, so CI runs it with four, which is the bound at which its ten planted bugs are found.
 CI's 68 searches take 800 processor-seconds and at most 3 GB each, three at a time.
 
-MEASURED
+**Measured** at 0fd7971a0, once each.
+
+| Run | Result |
+|---|---|
+| `testing/run` in a fresh clone, without root, on four processors that other work shared | 2,553 tests in 498 s with the build, 1,114 processor-seconds, and at most 5.3 GB, which was during the build. Maven's downloads were already there. The machine had 125 GB, and no limit was set |
+| `.ci/run` alone on 32 processors | The quick tier took 110 s, and the slow tier 770 s. Spin took 429 s beside them. Every test passed, and a warning of the linter then ended the run |
