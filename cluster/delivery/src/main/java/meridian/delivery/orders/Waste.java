@@ -6,6 +6,7 @@ import java.util.EnumSet;
 import java.util.Set;
 import meridian.protocol.Envelope;
 import meridian.protocol.Quotes;
+import meridian.protocol.sbe.CancelAccountOrderDecoder;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.MassQuoteDecoder;
@@ -73,6 +74,7 @@ public final class Waste {
         return Envelope.HEADER_BYTES
                 + switch (Envelope.templateId(request, offset)) {
                     case ExtendedOrderDecoder.TEMPLATE_ID -> ExtendedOrderDecoder.BLOCK_LENGTH;
+                    case CancelAccountOrderDecoder.TEMPLATE_ID -> CancelAccountOrderDecoder.BLOCK_LENGTH;
                     case ReplaceAccountOrderDecoder.TEMPLATE_ID -> ReplaceAccountOrderDecoder.BLOCK_LENGTH;
                     case MassQuoteDecoder.TEMPLATE_ID ->
                         Quotes.blockLength(Math.min(Quotes.MAX_ENTRIES, Quotes.entries(request, offset, length)));
