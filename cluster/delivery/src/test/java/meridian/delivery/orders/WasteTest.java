@@ -26,10 +26,14 @@ class WasteTest {
         UnsafeBuffer request = request(templateId);
         String name = MessageText.nameOf(request, 0);
         int length = Envelope.HEADER_BYTES
-                + Class.forName("meridian.protocol.sbe." + name + "Decoder").getField("BLOCK_LENGTH").getInt(null);
+                + Class.forName("meridian.protocol.sbe." + name + "Decoder")
+                        .getField("BLOCK_LENGTH")
+                        .getInt(null);
 
         assertThat(Waste.unitsOfPadding(request, 0, length, false)).as(name).isZero();
-        assertThat(Waste.unitsOfPadding(request, 0, request.capacity(), false)).as(name).isPositive();
+        assertThat(Waste.unitsOfPadding(request, 0, request.capacity(), false))
+                .as(name)
+                .isPositive();
     }
 
     private static UnsafeBuffer request(int templateId) {
