@@ -484,6 +484,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1422](1422-what-sheds-on-one-machine.md) What sheds on one machine, and whether the new admission executes less
 - [1460](1460-a-memory-that-web-servers-share.md) The web servers share a memory at the ports for market data
 - [1461](1461-tags-in-mapped-files.md) Tags in mapped files
+- [1462](1462-every-reproduction-before-0.6.0.md) Every reproduction, run before 0.6.0
 - [1220](1220-one-thread-and-lanes-again.md) One thread, and lanes again
 - [1221](1221-reading-ahead-for-every-interface.md) Reading ahead for every interface
 - [1240](1240-a-backstop.md) A backstop between the book and deleveraging
@@ -1114,3 +1115,4 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [LK1](bugs/LK1-no-receipt-after-a-missed-repeat.md) No FIX receipt was kept for a minute after a repeat that was missed live
 - [DE1](bugs/DE1-a-damaged-old-entry-halted-the-leader.md) A damaged old entry halted the leader
 - [BG1](bugs/BG1-a-thread-that-caught-up-dropped-wanted-runs.md) A thread that was catching up dropped messages that a subscriber wanted
+- [BG2](bugs/BG2-cancels-by-name-counted-as-waste.md) Cancels by name counted as waste
