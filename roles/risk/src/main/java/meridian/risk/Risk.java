@@ -9,7 +9,6 @@ import meridian.replica.serve.BookStates;
 import meridian.risk.liquidation.Heartbeat;
 import meridian.risk.liquidation.Liquidator;
 import meridian.risk.liquidation.Proposer;
-import meridian.stream.StreamPreview;
 
 /** The risk role: answers queries and proposes liquidations, both from the core's state. See docs/liquidation.md. */
 public final class Risk implements RoleFactory {
@@ -20,26 +19,15 @@ public final class Risk implements RoleFactory {
 
     @Override
     public Role open(ReplicaContext replica) {
-        StreamPreview stream = new StreamPreview(replica.node());
-        Liquidator liquidator = new Liquidator(replica, stream);
+        Liquidator liquidator = new Liquidator(replica);
         Heartbeat heartbeat = new Heartbeat(
-                Proposer.of(replica, stream), liquidator, replica.node().clock().nanoTime());
+                Proposer.of(replica), liquidator, replica.node().clock().nanoTime());
         return new RiskRole(
-                new QueryPort(replica),
-                liquidator,
-                heartbeat,
-                new VenueWatch(replica),
-                new BookStates(replica),
-                stream);
+                new QueryPort(replica), liquidator, heartbeat, new VenueWatch(replica), new BookStates(replica));
     }
 
     private record RiskRole(
-            QueryPort queries,
-            Liquidator liquidator,
-            Heartbeat heartbeat,
-            VenueWatch watch,
-            BookStates books,
-            StreamPreview stream)
+            QueryPort queries, Liquidator liquidator, Heartbeat heartbeat, VenueWatch watch, BookStates books)
             implements Role {
         @Override
         public int poll(long nowNanos) {
@@ -57,7 +45,6 @@ public final class Risk implements RoleFactory {
         @Override
         public void close() {
             queries.close();
-            stream.close();
         }
     }
 }

@@ -5,11 +5,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import meridian.core.trading.Liquidations;
 import meridian.platform.Admin;
 import meridian.replica.ReplicaContext;
-import meridian.stream.StreamPreview;
 
 /**
  * Finds accounts below their maintenance margin and proposes their liquidation. The core judges each proposal afresh,
- * so one that is late or made twice does no harm, and risk replicas need not know of each other. They only spare it most {@link Duplicates}.
+ * so one that is late or made twice does no harm, and risk replicas need not know of each other.
  *
  * <p>It works on its own copy of the {@link Holdings}, so the core's thread only tells it what has changed. That is certified, which
  * matters because the core cannot check the ranking of counterparties.
@@ -45,7 +44,6 @@ public final class Liquidator {
     private final MarginWatch watch;
     private final DeleveragingQueues deleveraging;
     private final Takers takers;
-    private final Duplicates duplicates;
     private final Proposals proposals;
     private final Review review;
     private final DistressedAccounts distressed = new DistressedAccounts();
@@ -62,8 +60,8 @@ public final class Liquidator {
     private boolean hasWorkLeft;
     private int messagesLeft;
 
-    public Liquidator(ReplicaContext replica, StreamPreview stream) {
-        this(Proposer.of(replica, stream), replica.node().clock().nanoTime());
+    public Liquidator(ReplicaContext replica) {
+        this(Proposer.of(replica), replica.node().clock().nanoTime());
         Admin admin = replica.node().admin();
         admin.counter("liquidations_proposed", "Liquidations proposed by this replica", proposed::get);
         admin.gauge("accounts_distressed", "Accounts below their maintenance margin", distressedCount::get);
@@ -74,8 +72,7 @@ public final class Liquidator {
         watch = new MarginWatch(holdings, this::onDistress, this::forget, nowNanos);
         deleveraging = new DeleveragingQueues(holdings, nowNanos);
         takers = new Takers(holdings, distressed, this::awaitTurn);
-        duplicates = new Duplicates(proposer, proposed, nowNanos);
-        proposals = new Proposals(duplicates, holdings.ids);
+        proposals = new Proposals(proposer, holdings.ids, proposed);
         review = new Review(holdings, takers, deleveraging, proposals);
         feed = new NewsFeed(proposer, takers::writeWanted, this::onNews, nowNanos);
         stepAtNanos = nowNanos;
@@ -92,7 +89,6 @@ public final class Liquidator {
         }
         stepAtNanos = nowNanos;
         long proposedBefore = proposed.get();
-        duplicates.beginStep(nowNanos);
         feed.step(nowNanos, distressed.size() > 0);
         callRoll(nowNanos);
         for (; steps > 0; steps--) {
@@ -102,18 +98,13 @@ public final class Liquidator {
             boolean reviewsAreLeft = proposer.hasRoom() && reviewSome(nowNanos);
             hasWorkLeft = reviewsAreLeft || watch.isInPass() || deleveraging.hasWorkLeft();
         }
-        duplicates.endStep();
         distressedCount.lazySet(distressed.size());
         return (int) (proposed.get() - proposedBefore);
     }
 
     /** How long it can do without a poll. */
     public long idleNanos() {
-        return distressed.size() == 0
-                        && !hasWorkLeft
-                        && duplicates.isEmpty()
-                        && !watch.isPassDue()
-                        && currentAtNanos - stepAtNanos >= 0
+        return distressed.size() == 0 && !hasWorkLeft && !watch.isPassDue() && currentAtNanos - stepAtNanos >= 0
                 ? Math.max(STEP_NANOS, feed.idleNanos(stepAtNanos))
                 : STEP_NANOS;
     }
@@ -136,7 +127,6 @@ public final class Liquidator {
 
     private void onNews(News news) {
         accounts = news.accounts;
-        duplicates.onSeen(news.sequence);
         distressed.prepareFor(accounts);
         watch.onNews(news);
         if (news.hasPrices()) {

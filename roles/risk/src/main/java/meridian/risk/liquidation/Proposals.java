@@ -1,5 +1,6 @@
 package meridian.risk.liquidation;
 
+import java.util.concurrent.atomic.AtomicLong;
 import meridian.protocol.sbe.LiquidateEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import org.agrona.collections.IntArrayList;
@@ -9,8 +10,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Proposals {
     private static final long COUNT_BITS = 0xFFFF_FFFFL;
 
-    private final Duplicates duplicates;
+    private final Proposer proposer;
     private final PoolIds ids;
+    private final AtomicLong sent;
     private final IntArrayList nobody = new IntArrayList();
     private final UnsafeBuffer message =
             new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + LiquidateEncoder.BLOCK_LENGTH]);
@@ -19,9 +21,11 @@ final class Proposals {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final LiquidateEncoder liquidate = new LiquidateEncoder().wrapAndApplyHeader(message, 0, header);
 
-    Proposals(Duplicates duplicates, PoolIds ids) {
+    /** @param sent counts the messages */
+    Proposals(Proposer proposer, PoolIds ids, AtomicLong sent) {
         this.ids = ids;
-        this.duplicates = duplicates;
+        this.proposer = proposer;
+        this.sent = sent;
     }
 
     /** On no book, unless it takes one to name the pool. */
@@ -51,8 +55,9 @@ final class Proposals {
             }
             liquidate.line(ranking == null ? 0 : ranking.line()).joining(joining);
             header.blockLength(ranking == null ? LiquidateEncoder.lineEncodingOffset() : LiquidateEncoder.BLOCK_LENGTH);
-            duplicates.offer(ranking == null ? withoutLine : message);
+            proposer.propose(ranking == null ? withoutLine : message);
         }
+        sent.addAndGet(messages);
         return messages;
     }
 }

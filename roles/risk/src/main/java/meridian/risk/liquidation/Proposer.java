@@ -3,11 +3,7 @@ package meridian.risk.liquidation;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.core.Core;
-import meridian.protocol.Envelope;
-import meridian.protocol.RecordKind;
-import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.replica.ReplicaContext;
-import meridian.stream.StreamPreview;
 import org.agrona.DirectBuffer;
 
 /** Where a {@link Liquidator} stands in the sequence, and how its proposals get into it. */
@@ -22,17 +18,7 @@ public interface Proposer {
 
     void propose(DirectBuffer message);
 
-    /** Shows proposals that are in the sequence after that number, though the core may not have come to them. It may leave any out. */
-    default void preview(long afterSequence, Preview preview) {}
-
-    @FunctionalInterface
-    interface Preview {
-        /** @param own whether this replica made it */
-        void onProposal(long sequence, boolean own, DirectBuffer record, int offset);
-    }
-
-    static Proposer of(ReplicaContext replica, StreamPreview stream) {
-        int ownId = replica.node().config().id();
+    static Proposer of(ReplicaContext replica) {
         Routes routes = new Routes(
                 replica.ingress(), replica.patientIngress(), replica.node().clock());
         return new Proposer() {
@@ -54,17 +40,6 @@ public interface Proposer {
             @Override
             public void propose(DirectBuffer message) {
                 routes.send(message);
-            }
-
-            @Override
-            public void preview(long afterSequence, Preview preview) {
-                stream.read(afterSequence, (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
-                    if (kind == RecordKind.SERVICE
-                            && length >= Envelope.HEADER_BYTES + LiquidateDecoder.lineEncodingOffset()
-                            && Envelope.templateId(payload, offset) == LiquidateDecoder.TEMPLATE_ID) {
-                        preview.onProposal(sequence, writerId == ownId, payload, offset);
-                    }
-                });
             }
         };
     }
