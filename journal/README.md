@@ -506,6 +506,8 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 
 ### Open
 
+- [TS7](bugs/TS7-a-bust-shows-a-balance-that-never-was.md) A bust shows a running balance that never was
+- [TS8](bugs/TS8-a-feed-reports-every-rejected-price.md) `price-feed` reports every rejected price
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design

@@ -1,0 +1,17 @@
+# TS8: `price-feed` reports every rejected price
+
+Status: open.
+
+Found by: a tester, in two runs under load.
+
+## How it showed
+
+While the venue rejects a book's prices, the command prints a line for each. The manual says that it tells only when a trouble begins and ends.
+
+## Cause
+
+The rejection's text has the request's number, so `PriceRelay` takes each for a new trouble.
+
+## Fix
+
+None has been tried. It should compare the reasons. There is no test yet.
