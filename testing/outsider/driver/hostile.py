@@ -217,9 +217,14 @@ def flood(trial, ports, first_bytes, secure=True, most=1000):
     attack(trial, behave)
 
 
+def side_book(trial):
+    """The record leaves it out. It follows the spot books and the two perpetuals."""
+    return trial.options.books + 3
+
+
 def bid(trial, order, time_in_force, deadline=0):
-    """On the book that the record leaves out, at a price that nobody takes."""
-    return request(1, "qqhBBBBBqqq", order, deadline, trial.options.books + 1, 1, 1, time_in_force, 0, 0, LOWEST_BID, 1, 0)
+    """At a price that nobody takes."""
+    return request(1, "qqhBBBBBqqq", order, deadline, side_book(trial), 1, 1, time_in_force, 0, 0, LOWEST_BID, 1, 0)
 
 
 def fix_logon(session, password):
@@ -281,14 +286,14 @@ def logins_repeated_without_end(trial, cluster, network):
 
 @act("hostile-2")
 def extreme_requests_sent(trial, cluster, network):
-    """Orders keep to the book that the record leaves out."""
+    """Orders keep to the side book."""
     def behave(attacker):
         port, templates = random.choice([(ORDERS, (1, 2, 3, 4, 5, 23, 40)), (FEEDS, (200, 201)), (QUERIES, (230, 231, 232))])
         wire, _, first = attacker.enter(port)
         with wire:
             for order in range(first, first + 100):
                 template, fields = random.choice(templates), struct.pack("<6q", *random.choices(EXTREMES, k=6))
-                head = struct.pack("<qqh", order, 0, trial.options.books + 1) if template == 1 else struct.pack("<q", order)
+                head = struct.pack("<qqh", order, 0, side_book(trial)) if template == 1 else struct.pack("<q", order)
                 body = (struct.pack("<hB", random.choice(EXTREMES[:6]), random.randrange(5)) if port == FEEDS else head) + fields[:random.choice((8, 20, 29, 32, 39, 48))]
                 wire.sendall(request(template, f"{len(body)}s", body))
             time.sleep(0.05)
@@ -319,7 +324,7 @@ def subscriptions_churned(trial, cluster, network):
 @act("hostile-2")
 def deep_snapshots_asked_for(trial, cluster, network):
     """Of 40,000 orders at one price, in each view."""
-    book, (wire, packets, first) = trial.options.books + 1, Attacker(trial, 8).enter(ORDERS)
+    book, (wire, packets, first) = side_book(trial), Attacker(trial, 8).enter(ORDERS)
     wire.settimeout(30)
     outcomes = (payload for kind, payload in packets if kind == b"S" and struct.unpack_from("<q", payload, 24)[0])
     for start in range(first, first + 40_000, 200):
