@@ -16,3 +16,13 @@
 The audit's other checks had their like in the outsider already. Its fixed combinations of faults have given way to `wild`.
 
 Three things were not carried over. The attacks' report of the busiest threads and of memory was no check. Guesses at passwords from millions of addresses need more than the outsider's network has. `slow_link.py` measured waits at four rates, where the act `front-end-link-narrow` judges one.
+
+## First runs
+
+All were on processors that other work kept 99% busy, where a request waited up to 12 s with no fault at all. **So neither schedule has yet passed its checks of time,** and the whole schedule `audit` has not been run.
+
+| Run | Result |
+|---|---|
+| Five faults with `audit=1`, up to every process killed, at 300 requests a second | 98,181 records and 233,158 messages agreed with the replay and the three disks, and all seven forgeries were caught. Nine checks of time or of lost connections failed |
+| `hostile-2` at 500 requests a second, without TLS | All nine acts ran, with no wrong answer and no exit. `late`, `drop-copy-late` and `unserved` failed. The worst wait was 3.2 s, under the flood of orders |
+| Three acts with `audit=1 layout=spread` | The venue formed and traded, but fell a minute behind, and the replay could not be had. The FIX readers never caught up, so the checks that need their reports failed too |
