@@ -479,6 +479,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1501](1501-one-driver-from-outside.md) One driver from outside
 - [1502](1502-what-an-idle-venue-does.md) What an idle venue does
 - [1520](1520-a-shorter-manual.md) A shorter manual
+- [1530](1530-a-newcomer-follows-the-runbooks.md) A newcomer follows the runbooks
 - [1420](1420-the-targets-last-runs.md) Where the target's time goes on the last design
 - [1421](1421-duplicate-proposals.md) Keeping back proposals that another replica has made
 - [1422](1422-what-sheds-on-one-machine.md) What sheds on one machine, and whether the new admission executes less
