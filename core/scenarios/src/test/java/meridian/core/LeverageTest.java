@@ -147,6 +147,31 @@ class LeverageTest {
     }
 
     @Test
+    void aStopLossBesideAPlainTakeProfitTakesNothingFromTheRestAfterAGap() {
+        aliceIsolatesACoin();
+        alice.sells(COIN).at(6_100_000);
+        alice.sells(COIN).reduceOnly().stop(5_800_000).atMarket();
+        long rest = alice.margin().free();
+
+        exchange.jump(PERPETUAL, 5_300_000);
+
+        assertThat(alice.margin().free()).isEqualTo(rest);
+    }
+
+    @Test
+    void aCloseBesideAPlainTakeProfitTakesItsPlace() {
+        aliceIsolatesACoin();
+        alice.sells(COIN).at(6_100_000);
+        exchange.jump(PERPETUAL, 5_500_000);
+        maker.buys(COIN).at(5_500_000);
+
+        alice.sells(COIN).reduceOnly().atMarket();
+
+        assertThat(alice.size()).isZero();
+        alice.has(Exchange.DOLLARS, 5_000 * USD, 0);
+    }
+
+    @Test
     void aLowerLeverageAddsMarginToAPositionInTrouble() {
         aliceIsolatesACoin();
         exchange.jump(PERPETUAL, 5_800_000);

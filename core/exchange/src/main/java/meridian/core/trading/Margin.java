@@ -142,17 +142,20 @@ public final class Margin {
     }
 
     /** Whether an order that is not closing may cost this much. It is cheaper than {@link #forOpening}. */
-    boolean mayOpen(Ticket ticket, long cost) {
+    boolean mayOpen(Ticket ticket, long cost, boolean reduceOnly) {
         if (!ticket.isIsolated()) {
             return meetsInitial(ticket, cost);
         }
         long topUp = cost - isolated.spare(ticket);
-        return topUp <= 0 || hasFree(ticket.account, Assets.MARGIN_ASSET, ticket.held.unheld(), topUp);
+        return topUp <= 0 || (!reduceOnly && hasFree(ticket.account, Assets.MARGIN_ASSET, ticket.held.unheld(), topUp));
     }
 
-    /** The most that such an order may cost. */
-    long forOpening(Ticket ticket) {
-        return ticket.isIsolated() ? isolated.spare(ticket) + available(ticket.account) : aboveInitial(ticket.account);
+    /** The most that such an order may cost. A reduce-only one gets nothing from the cross pool, which would then pay an isolated loss. */
+    long forOpening(Ticket ticket, boolean reduceOnly) {
+        if (!ticket.isIsolated()) {
+            return aboveInitial(ticket.account);
+        }
+        return isolated.spare(ticket) + (reduceOnly ? 0 : available(ticket.account));
     }
 
     /** What the cross pool could give to an isolated one. */

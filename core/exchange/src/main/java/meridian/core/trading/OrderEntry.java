@@ -95,8 +95,9 @@ public final class OrderEntry {
         BookSide side = instrument.side(request.side());
         ticket.prepare(side);
         long quantity = request.quantity();
-        long price = request.orderType() == OrderType.Market ? marketPrice(ticket, quantity) : request.price();
         boolean reduceOnly = request.reduceOnly() == Flag.Yes;
+        long price =
+                request.orderType() == OrderType.Market ? marketPrice(ticket, quantity, reduceOnly) : request.price();
         TimeInForce timeInForce = request.timeInForce();
         boolean mayRest = Matching.mayRest(timeInForce);
         if (!instrument.isOpen() && !mayRest) {
@@ -111,7 +112,7 @@ public final class OrderEntry {
                 && version.active() >= 6
                 && displaced.obstruct(ticket, request.price(), quantity, false)) {
             matching.charge(ticket, displaced.addExcess(ticket, quantity) / FollowUps.WORK_OF_A_MEETING);
-            price = request.orderType() == OrderType.Market ? marketPrice(ticket, quantity) : price;
+            price = request.orderType() == OrderType.Market ? marketPrice(ticket, quantity, reduceOnly) : price;
         }
         long reservedMark = Risk.reservedMark(ticket, price, mayRest);
         long hold = Risk.hold(side, price, reservedMark, quantity);
@@ -270,11 +271,13 @@ public final class OrderEntry {
                 && deadlineNanos - USUAL_LIFETIME_NANOS >= timelines.startedNanos(timelines.current());
     }
 
-    long marketPrice(Ticket ticket, long quantity) {
+    long marketPrice(Ticket ticket, long quantity, boolean reduceOnly) {
         if (!ticket.instrument().isPerpetual()) {
             return ticket.side().bandEdge();
         }
-        return version.active() >= 6 ? risk.widestPrice(ticket, quantity) : earlierMarketPrice(ticket, quantity);
+        return version.active() >= 6
+                ? risk.widestPrice(ticket, quantity, reduceOnly)
+                : earlierMarketPrice(ticket, quantity);
     }
 
     /** A closing order stayed near the mark, so that any healthy account could afford it. */

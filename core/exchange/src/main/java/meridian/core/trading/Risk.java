@@ -63,11 +63,11 @@ final class Risk {
         }
         return isClosing(position, side, quantity)
                 ? checkClosing(ticket, quantity, hold, mayRest)
-                : checkOpening(ticket, price, quantity, hold);
+                : checkOpening(ticket, price, quantity, hold, reduceOnly);
     }
 
     /** The most aggressive price within the band at which an order on a perpetual that may not rest has the margin. It never asks the book. */
-    long widestPrice(Ticket ticket, long quantity) {
+    long widestPrice(Ticket ticket, long quantity, boolean reduceOnly) {
         Instrument perpetual = ticket.instrument();
         BookSide side = ticket.side();
         long edge = side.bandEdge();
@@ -83,10 +83,10 @@ final class Risk {
         long cost = lossAtEdge + fee + besidesHold;
         if (closing
                 ? !margin.isUnpriced(ticket.account.id()) && margin.meetsInitial(ticket, cost)
-                : margin.mayOpen(ticket, cost)) {
+                : margin.mayOpen(ticket, cost, reduceOnly)) {
             return edge;
         }
-        long budget = closing ? closingBudget(ticket, quantity) : margin.forOpening(ticket) - besidesHold;
+        long budget = closing ? closingBudget(ticket, quantity) : margin.forOpening(ticket, reduceOnly) - besidesHold;
         long forLoss = Math.max(0, budget - fee);
         return lossAtEdge <= forLoss ? edge : side.edgeAt(perpetual.priceOf(forLoss, quantity));
     }
@@ -179,7 +179,7 @@ final class Risk {
         ticket.makePool();
         ticket.hold(hold);
         margin.addOpen(ticket, quantity);
-        if (!closing) {
+        if (!closing && !ticket.order.isReduceOnly()) {
             margin.isolated.topUp(ticket);
         }
         choices.stirred.add(ticket.pool());
@@ -219,7 +219,7 @@ final class Risk {
                 : breach.of(RejectReason.InsufficientFunds, margin.free(ticket.account, asset), needed);
     }
 
-    private RejectReason checkOpening(Ticket ticket, long price, long quantity, long hold) {
+    private RejectReason checkOpening(Ticket ticket, long price, long quantity, long hold, boolean reduceOnly) {
         Instrument perpetual = ticket.instrument();
         if (!perpetual.trustsIndex(venue.nowNanos()) || margin.isUnpriced(ticket.account.id())) {
             return RejectReason.StaleIndex;
@@ -244,9 +244,9 @@ final class Risk {
             return RejectReason.VenueFull;
         }
         long cost = hold + perpetual.slack() + moreInitial(ticket, quantity);
-        return margin.mayOpen(ticket, cost)
+        return margin.mayOpen(ticket, cost, reduceOnly)
                 ? null
-                : breach.of(RejectReason.InsufficientMargin, margin.forOpening(ticket), cost);
+                : breach.of(RejectReason.InsufficientMargin, margin.forOpening(ticket, reduceOnly), cost);
     }
 
     /** Below initial margin, or when nobody knows the equity, an order pays with the margin that it frees. */

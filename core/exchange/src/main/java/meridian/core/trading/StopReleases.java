@@ -129,7 +129,7 @@ final class StopReleases implements FollowUp {
         long quantity = order.open();
         long priceForMinimum = order.price();
         if (order.price() == 0) {
-            order.setPrice(entry.marketPrice(ticket, quantity));
+            order.setPrice(entry.marketPrice(ticket, quantity, order.isReduceOnly()));
             priceForMinimum = OrderEntry.firstPrice(side, order.price());
         }
         RejectReason refusal = checkAllButRisk(priceForMinimum);

@@ -65,7 +65,7 @@ final class WayBeforeVersionSix {
         if (order.mayRest()) {
             return true;
         }
-        long price = order.price() == 0 ? entry.marketPrice(ticket, quantity) : order.price();
+        long price = order.price() == 0 ? entry.marketPrice(ticket, quantity, true) : order.price();
         long hold = Risk.hold(side, price, Risk.reservedMark(ticket, price, false), quantity);
         return risk.check(ticket, price, quantity, hold, true, false) != null;
     }

@@ -240,7 +240,7 @@ final class Order {
         boolean closing = position.isClosedBy(side, open);
         reserve();
         if (stage == Stage.ACTIVE && position.isIsolated()) {
-            account.leverages.onReserved(position, closing);
+            account.leverages.onReserved(position, closing || reduceOnly);
         }
     }
 

@@ -60,8 +60,8 @@ final class Pool {
     }
 
     /** What stands for {@code equity - initial} for an order that is not closing. */
-    long forOpening() {
-        return isolated == null ? equity() - initial() : spare() + account.available();
+    long forOpening(Order order) {
+        return isolated == null ? equity() - initial() : spare() + (order.reduceOnly ? 0 : account.available());
     }
 
     /** At the listed rates. */

@@ -53,7 +53,7 @@ final class Risk {
         Account account = order.account;
         Pool pool = order.pool();
         if (!order.position.isClosedBy(order.side, order.open)) {
-            return pool.forOpening() - book.slack() - moreMargin(order);
+            return pool.forOpening(order) - book.slack() - moreMargin(order);
         }
         long freed = book.margin(order.open, book.maintenanceMarginBps);
         if (account.isUnpriced(venue) || pool.equity() < pool.initial()) {
@@ -99,7 +99,7 @@ final class Risk {
         }
         requireAtMost(
                 order.hold() + instrument.slack() + moreMargin(order),
-                order.pool().forOpening(),
+                order.pool().forOpening(order),
                 RejectReason.InsufficientMargin);
         venue.countIf(instrument.tier(reach) > 0, Case.ORDER_IN_HIGHER_TIER);
         venue.countIf(instrument.tier(reach) == Instrument.HIGHEST_TIER, Case.ORDER_IN_HIGHEST_TIER);
