@@ -148,9 +148,10 @@ class LeverageTest {
 
     @Test
     void aStopLossBesideAPlainTakeProfitTakesNothingFromTheRestAfterAGap() {
-        aliceIsolatesACoin();
-        alice.sells(COIN).at(6_100_000);
-        alice.sells(COIN).reduceOnly().stop(5_800_000).atMarket();
+        alice.chooses(Isolated, TEN_TIMES);
+        alice.buys(COIN / 10).at(MARK);
+        alice.sells(COIN / 10).at(6_100_000);
+        alice.sells(COIN / 10).reduceOnly().stop(5_800_000).atMarket();
         long rest = alice.margin().free();
 
         exchange.jump(PERPETUAL, 5_300_000);
@@ -160,15 +161,16 @@ class LeverageTest {
 
     @Test
     void aCloseBesideAPlainTakeProfitTakesItsPlace() {
-        aliceIsolatesACoin();
-        alice.sells(COIN).at(6_100_000);
+        alice.chooses(Isolated, TEN_TIMES);
+        alice.buys(COIN / 10).at(MARK);
+        alice.sells(COIN / 10).at(6_100_000);
         exchange.jump(PERPETUAL, 5_500_000);
         maker.buys(COIN).at(5_500_000);
 
-        alice.sells(COIN).reduceOnly().atMarket();
+        alice.sells(COIN / 10).reduceOnly().atMarket();
 
         assertThat(alice.size()).isZero();
-        alice.has(Exchange.DOLLARS, 5_000 * USD, 0);
+        alice.has(Exchange.DOLLARS, 9_500 * USD, 0);
     }
 
     @Test
