@@ -488,6 +488,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1462](1462-every-reproduction-before-0.6.0.md) Every reproduction, run before 0.6.0
 - [1220](1220-one-thread-and-lanes-again.md) One thread, and lanes again
 - [1221](1221-reading-ahead-for-every-interface.md) Reading ahead for every interface
+- [1400](1400-small-steps-on-the-deciding-thread.md) Small steps on the deciding thread
 - [1240](1240-a-backstop.md) A backstop between the book and deleveraging
 - [1241](1241-two-invariants-restored.md) Two invariants restored
 - [1242](1242-corrections-as-built.md) Reversals and busts as built
