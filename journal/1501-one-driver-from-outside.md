@@ -15,7 +15,9 @@
 
 The audit's other checks had their like in the outsider already. Its fixed combinations of faults have given way to `wild`.
 
-Three things were not carried over. The attacks' report of the busiest threads and of memory was no check. Guesses at passwords from millions of addresses need more than the outsider's network has. `slow_link.py` measured waits at four rates, where the act `front-end-link-narrow` judges one.
+A second reader found one more check that is gone. The audit failed a run that lacked a switch of rules and its rollback, both kinds of replace, an iceberg that the rollback cancelled, a resend or a shed order. The outsider prints how often it met each kind of case, but does not demand those.
+
+Three other things were not carried over. The attacks' report of the busiest threads and of memory was no check. Guesses at passwords from millions of addresses need more than the outsider's network has. `slow_link.py` measured waits at four rates, where the act `front-end-link-narrow` judges one.
 
 ## First runs
 

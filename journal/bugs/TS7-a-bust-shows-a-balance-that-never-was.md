@@ -1,12 +1,12 @@
 # TS7: A bust shows a running balance that never was
 
-Status: open.
+Status: fixed.
 
 Found by: a tester, once, under load.
 
 ## How it showed
 
-The venue paid for a bust on spot. The web API's ledger listed the opposite trade before that payment, so its `cashBalance` was negative for one row. The totals were right. By reading, `meridian statement` does the same.
+The venue paid for a bust on spot. The web API's ledger listed the opposite trade before that payment, so its `cashBalance` was negative for one row. The totals were right. `meridian statement` did the same.
 
 ## Cause
 
@@ -14,4 +14,8 @@ The rules make the payment first, but `Statement` and `AccountHistory` sort a re
 
 ## Fix
 
-None has been tried. The payment must sort before the fills, in both readers and in their cursors. There is no test yet.
+Both readers sort that payment before the fills of its record.
+
+## Test
+
+`LedgerTest.whatTheVenuePaysForABustComesBeforeTheFillsOfItsRecord`.

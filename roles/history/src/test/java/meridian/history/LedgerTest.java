@@ -17,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.core.Core;
 import meridian.history.read.AccountHistory;
 import meridian.history.read.Fills;
@@ -97,6 +98,38 @@ class LedgerTest {
                         "Settlement",
                         "fees taken out",
                         "a funding time");
+    }
+
+    /** Otherwise the running balance would show a debt that never was. */
+    @Test
+    void whatTheVenuePaysForABustComesBeforeTheFillsOfItsRecord() throws SQLException {
+        Database database = database("bust");
+        write(VENUE, database, 0, HALF);
+        long[] fill = Stream.of(select(
+                                database,
+                                "select sequence, time_nanos, account_id from ledger"
+                                        + " where execution_id is not null and account_id > 0 order by 1, 3 limit 1")
+                        .get(0)
+                        .split(" ", -1))
+                .mapToLong(Long::parseLong)
+                .toArray();
+        try (Sql sql = database.connectToMaintain()) {
+            sql.update("insert into transfers values (?, ?, 'Bust', 0, ?, 1, 5, '1')", fill[0], fill[1], fill[2]);
+            sql.commit();
+            List<Statement.Line> lines = new ArrayList<>();
+            new Statement((int) fill[2], 0, Long.MAX_VALUE).forEach(new HistoryReader(sql, CLUSTER), lines::add);
+            AccountHistory history = new AccountHistory(sql, (int) fill[2]);
+
+            assertThat(lines)
+                    .filteredOn(line -> Long.valueOf(fill[0]).equals(line.sequence()))
+                    .hasSizeGreaterThan(1)
+                    .extracting(Statement.Line::kind)
+                    .startsWith("Bust");
+            assertThat(history.ledger(0, fill[0], new Page(fill[1], fill[1], 0, 1_000)))
+                    .filteredOn(entry -> entry.sequence() == fill[0])
+                    .extracting(AccountHistory.Entry::kind)
+                    .endsWith("Bust");
+        }
     }
 
     /** The database adds all that came in before any that went out. */

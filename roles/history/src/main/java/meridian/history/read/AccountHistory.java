@@ -267,7 +267,7 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
                         """
                 select * from ledger
                 where account_id = ? and time_nanos between ? and ? and sequence <= ? and ? in (0, asset_id)
-                order by time_nanos desc, sequence desc, execution_id desc nulls first, kind, asset_id desc, amount""",
+                order by time_nanos desc, sequence desc, kind = 'Bust', execution_id desc nulls first, kind, asset_id desc, amount""",
                         row -> new Entry(
                                 row.getLong("sequence"),
                                 row.getLong("time_nanos"),

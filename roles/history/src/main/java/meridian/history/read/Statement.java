@@ -33,7 +33,7 @@ public record Statement(int accountId, long fromNanos, long beforeNanos) {
         history.sql.forEach(
                 """
                 select * from ledger where account_id = ? and time_nanos >= ? and time_nanos < ?
-                order by sequence, execution_id nulls last, kind desc, asset_id""", row -> handler.accept(entry(history, row, balances)), accountId, fromNanos, beforeNanos);
+                order by sequence, kind <> 'Bust', execution_id nulls last, kind desc, asset_id""", row -> handler.accept(entry(history, row, balances)), accountId, fromNanos, beforeNanos);
         showBalances(history, "CarriedForward", balances, handler);
     }
 
