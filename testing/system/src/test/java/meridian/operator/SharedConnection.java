@@ -26,11 +26,15 @@ final class SharedConnection implements AutoCloseable {
 
     /** The guest cannot fall back on a connection of its own. */
     GuestQueries guest(int sessionId, String password) {
+        return guest(sessionId, password, TimelineName.NONE);
+    }
+
+    GuestQueries guest(int sessionId, String password, long timeline) {
         return new GuestQueries(
                 new GuestQueries.Route(() -> connection, null),
                 sessionId,
                 password,
-                TimelineName.NONE,
+                timeline,
                 System.nanoTime() + TimeUnit.MINUTES.toNanos(1));
     }
 

@@ -35,6 +35,9 @@ public final class SharedQueries extends SoupReplicaConnection {
     private static final int QUERY_ID_OFFSET = Envelope.HEADER_BYTES + QueryAnsweredDecoder.queryIdEncodingOffset();
     private static final int QUERY_OFFSET = 1 + Envelope.HEADER_BYTES + GuestQueryEncoder.BLOCK_LENGTH;
 
+    /** A query may itself be of an older timeline, and many of those must not keep the connection down. */
+    private static final long LEAST_STAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /** @param refusal null if it has been answered */
     record Answer(Replies replies, RefusalReason refusal, long timeline) {}
 
@@ -46,9 +49,11 @@ public final class SharedQueries extends SoupReplicaConnection {
     private final int ownSessionId;
     private final String ownPassword;
     private final Executor thread;
+    private final Clock clock;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private Replies replies = new Replies();
     private long lastQueryId;
+    private long connectedNanos;
 
     /**
      * @param sessionId any session's, which gives the connection no rights
@@ -64,6 +69,7 @@ public final class SharedQueries extends SoupReplicaConnection {
         super(network, clock, frontEnds, sessionId, password, new ConnectionListener() {});
         this.frontEnds = frontEnds;
         this.thread = thread;
+        this.clock = clock;
         ownSessionId = sessionId;
         ownPassword = password;
     }
@@ -105,11 +111,20 @@ public final class SharedQueries extends SoupReplicaConnection {
                 thread.execute(() -> calls.remove(queryId));
                 return null;
             });
-            if (connected()) {
+            if (connected() && mayHaveOutlivedItsTimeline(call)) {
+                moveOn("the venue has restarted");
+            } else if (connected()) {
                 send(queryId, call);
             }
         });
         return call.answer();
+    }
+
+    /** The port for queries follows no output, so it keeps its connections when a timeline ends. Only a login names the new one. */
+    private boolean mayHaveOutlivedItsTimeline(Call call) {
+        return call.timeline() != TimelineName.NONE
+                && call.timeline() != connectedTimeline()
+                && clock.nanoTime() - connectedNanos > LEAST_STAY_NANOS;
     }
 
     /** Another timeline may never reach the record, and a refusal for that would move everybody to the next front end. */
@@ -123,6 +138,7 @@ public final class SharedQueries extends SoupReplicaConnection {
 
     @Override
     protected void resume() {
+        connectedNanos = clock.nanoTime();
         replies = new Replies();
         calls.forEach(this::send);
     }

@@ -1,0 +1,24 @@
+# WQ1: The web API stayed down after all sequencers had restarted
+
+Status: partly fixed. The web server recovers, but the port for queries still keeps its connections across a new timeline, against promise 86.
+
+Found by: the last check of the promises ([1440](../1440-NAME)), in its counts. No check of the outsider judges it.
+
+## How it showed
+
+All three sequencers were killed and started again. Binary and FIX orders went on, but every web order got 503, and still did a minute later.
+
+## Cause
+
+A front end drops its clients when its output says that a timeline has ended. The port for queries follows no output, so it drops nobody.
+The web server's shared connection went on naming the timeline of its login, and so every answer seemed to be of another timeline than the one that was asked for.
+
+## Fix
+
+A shared connection logs in again when it is asked about another timeline than its own, at most twice a second.
+
+The port should also drop its clients by itself. That has not been tried.
+
+## Test
+
+`SharedQueriesTest`. No test expects the port to drop its clients.
