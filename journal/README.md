@@ -484,6 +484,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1421](1421-duplicate-proposals.md) Keeping back proposals that another replica has made
 - [1422](1422-what-sheds-on-one-machine.md) What sheds on one machine, and whether the new admission executes less
 - [1450](1450-a-testers-trial-of-the-back-office.md) A tester's trial of the back office
+- [1440](1440-checking-0-6-0-under-faults.md) Checking 0.6.0 under faults
 - [1460](1460-a-memory-that-web-servers-share.md) The web servers share a memory at the ports for market data
 - [1461](1461-tags-in-mapped-files.md) Tags in mapped files
 - [1462](1462-every-reproduction-before-0.6.0.md) Every reproduction, run before 0.6.0
