@@ -580,6 +580,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [TS4](bugs/TS4-a-paid-withdrawal-was-cancelled-after-a-loss.md) A paid withdrawal was cancelled after a loss
 - [TS5](bugs/TS5-a-reversal-was-not-shown-after-a-loss.md) A reversal was neither shown nor confirmed after a loss
 - [IS1](bugs/IS1-a-stop-loss-made-the-rest-pay-an-isolated-loss.md) A stop-loss made the rest of the balance pay an isolated loss
+- [WQ1](bugs/WQ1-the-web-stayed-down-after-a-restart.md) The web API stayed down after all sequencers had restarted
 - [X36](bugs/X36-liquidation-waits-for-bids.md) Liquidation waits for bids
 - [X8](bugs/X8-a-finished-orders-web-id-can-change.md) On a nearly full venue, a restart can change a finished order's web ID
 - [KN4](bugs/KN4-a-fast-clock-let-late-fix-orders-execute.md) A fast clock let late FIX orders execute

@@ -2,7 +2,7 @@
 
 Status: partly fixed. The web server recovers, but the port for queries still keeps its connections across a new timeline, against promise 86.
 
-Found by: the last check of the promises ([1440](../1440-NAME)), in its counts. No check of the outsider judges it.
+Found by: the last check of the promises ([1440](../1440-checking-0-6-0-under-faults.md)), in its counts. No check of the outsider judges it.
 
 ## How it showed
 

@@ -17,7 +17,8 @@ class SharedQueriesTest extends HistoryScene {
         create(layout());
         form();
         String password = cluster.passwords().of(ExampleVenue.ALICE);
-        try (SharedConnection shared = new SharedConnection(Venue.queryPorts(cluster.cluster()), ExampleVenue.ALICE, password)) {
+        try (SharedConnection shared =
+                new SharedConnection(Venue.queryPorts(cluster.cluster()), ExampleVenue.ALICE, password)) {
             long before = presentTimeline();
             awaitAnswer(shared, password, before);
 
@@ -33,7 +34,10 @@ class SharedQueriesTest extends HistoryScene {
 
     private long presentTimeline() {
         long now = cluster.venue().presentSequence();
-        return cluster.venue().query(client -> client.atLeast(now).reference()).timelines().present();
+        return cluster.venue()
+                .query(client -> client.atLeast(now).reference())
+                .timelines()
+                .present();
     }
 
     private static void awaitAnswer(SharedConnection shared, String password, long timeline) {
