@@ -110,7 +110,7 @@ What matters is the host. Machines of one kind took from 1.03 to 1.55 µs for th
 
 ## 3. With the backstop and the new admission
 
-The layout was that of the second question. We started 96 machines, timed each for 12 s, and gave back the 17 slowest. All were Zen 3. [performance.md](../docs/performance.md#the-target) has every run that finished, and **all failed.**
+The layout was that of the second question. We started 96 machines, timed each for 12 s, and gave back the 17 slowest. All were Zen 3. [performance.md](1423-earlier-figures.md#the-target) has every run that finished, and **all failed.**
 This table is of the fall of the first, at 20890e254.
 
 | | Offered a second | Executed | p50, ms | p99 | The limit, and how it was counted |

@@ -26,7 +26,7 @@ In the patch's `DuplicateProposalsTest` one price puts 20,000 accounts under. Th
 
 These are checked runs of `liquidations.toml`, which has two risk replicas, in turns on one machine of 32 processors. The second build also had [the archive's radix sort](1422-what-sheds-on-one-machine.md#processor-time).
 
-| | Before, at 272a9c976 | After |
+| | Before | After |
 |---|---|---|
 | Thousands of proposals | 323, 308, 304 | 266, 269, 258 |
 | Liquidation's p50, in s | 1.64, 1.62, 1.60 | 1.68, 1.64, 1.63 |
@@ -40,7 +40,7 @@ We think that these proposals are mostly not copies. Accounts wait for bids ther
 
 ## On the target
 
-One run of `target.toml` with it, at b521ff279, made 1.07 million proposals in the fall. The next two runs on [the same machines](1420-the-targets-last-runs.md) made 1.20 million with 0.5.0, and 1.50 million with this release and no patch.
+One run of `target.toml` with it, at b521ff279, made 1.06 million proposals in the fall. The next two runs on [the same machines](1420-the-targets-last-runs.md) made 1.19 million with 0.5.0, and 1.49 million with this release and no patch. Later runs of both made 1.4 to 1.7 million.
 But with the patch, two of the three risk replicas ended the fall 4.8 and 6.2 million records behind, against 0.4 and 2.0 million without it. The run executed more, so they had more to do, and a replica that is behind has yet to make its proposals. Liquidation's p99 was 3.5 s.
 
 ## Why it was not kept

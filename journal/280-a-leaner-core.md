@@ -1,6 +1,6 @@
 # A leaner core
 
-**Problem.** The witnesses' cores were the ceiling in a crash. [A prototype](../experiments/lean-core) of the trading path alone, with static tables at fixed addresses and no checks, made the same chain several times as fast. The goal was 3.5 times a8213a42 on `crash.toml`, and 2.5 times on `peak.toml` and on one book. **All three are missed.** The figures are in [performance.md](../docs/performance.md#the-core-alone).
+**Problem.** The witnesses' cores were the ceiling in a crash. [A prototype](../experiments/lean-core) of the trading path alone, with static tables at fixed addresses and no checks, made the same chain several times as fast. The goal was 3.5 times a8213a42 on `crash.toml`, and 2.5 times on `peak.toml` and on one book. **All three are missed.** The figures are in [performance.md](1423-earlier-figures.md#the-core-alone).
 
 **Method.** The builds [took turns](../experiments/core-turns/lean/run.sh) on one tape in one JVM, with Java 25. Times are processor nanoseconds for a record, over the first three or four million records of the fall in `crash.toml`. Two copies of one build differed by up to a tenth, so a smaller difference is no finding.
 

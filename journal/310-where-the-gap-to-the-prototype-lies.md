@@ -1,6 +1,6 @@
 # Where the gap to the prototype lies
 
-**Problem.** After [280](280-a-leaner-core.md) the core was 1.13 times as fast as a8213a42 in a crash, and no faster at the peak. The goals are 3.5 and 2.5 times, and a prototype reaches them. **They are still missed.** The figures of the real command are in [performance.md](../docs/performance.md#the-core-alone).
+**Problem.** After [280](280-a-leaner-core.md) the core was 1.13 times as fast as a8213a42 in a crash, and no faster at the peak. The goals are 3.5 and 2.5 times, and a prototype reaches them. **They are still missed.** The figures of the real command are in [performance.md](1423-earlier-figures.md#the-core-alone).
 
 **Method.** Builds took turns on one tape in one JVM, with Java 25, on four processors of a busy Zen 5 machine. Times are the deciding thread's processor nanoseconds for a record. Two copies of one build differed by up to 3% at the peak and 8% in a crash, so a smaller difference is no finding. Each line below is one sitting. Instructions were counted by stepping the thread through one or two hundred records, so those counts are rough.
 

@@ -62,7 +62,7 @@ Checking `twice-the-peak.toml` still takes about 45 s. The index's gain was not 
 |---|---|---|---|
 | About 2a908960, with sixteen load threads | 120,000 | 9 late outcomes; risk 5.8 s behind | 9 |
 | af4137fd | 173,000 | 2 late outcomes; risk 8.3 s behind | 41 |
-| c4adddd1, three runs | 200,000 to 224,000 | [Risk behind in all](../docs/performance.md#the-whole-venue) | 25 to 197 |
+| c4adddd1, three runs | 200,000 to 224,000 | [Risk behind in all](1423-earlier-figures.md#the-whole-venue) | 25 to 197 |
 
 At 315578b7 it had passed twice, at 195,000 and 206,000, on another machine ([362](362-the-figures-before-the-second-round-of-speed.md)). So this work shows no gain on this workload beyond those runs, and those had no such lag of risk.
 The desks and the load take 15 processors, nearly all for sockets, and the threads together wait for 16 more. A risk replica's deciding thread needs a tenth more than a witness's, and only the faster of the two sets the pace.

@@ -20,7 +20,7 @@ The small run had two causes. The checker held the schema version in a `Shed` an
 It also had 202,812 late outcomes, with waits of up to 16 s, in the roll back. I was running another benchmark on the same processors in just those minutes, and the load's own lateness was 7.5 s at p99. The product was not changed for the run that passed, so starvation is likely but not proved.
 
 At the peak, the host made the processors wait for 5,364 s, against 4 to 20 s in the next runs, so host and product cannot be told apart. Each witness took 49 to 67 s to catch up. The workload allows 200 s for a roll, so the later steps queued, and the last roll ended after the load had.
-One machine that also makes the load has [about 7 idle processors](../docs/performance.md#where-the-time-goes) at the peak, and a starting replica wants three. The next try should use separate machines and longer gaps. [C4](bugs/C4-no-upgrade-was-run-at-peak.md) stays open.
+One machine that also makes the load has [about 7 idle processors](1423-earlier-figures.md#where-the-time-goes) at the peak, and a starting replica wants three. The next try should use separate machines and longer gaps. [C4](bugs/C4-no-upgrade-was-run-at-peak.md) stays open.
 
 ## In every build
 

@@ -39,7 +39,7 @@ The hosts withheld up to 3 of a replica's 8 processors, and that decided which o
 | 1 | The same | `target` | 358,000, and 265,000 without the zone | 38, 1,180 | Its check was cut off. Waits reached 32 s in the warm-up and 61 s later |
 | 2 | 0.3.0 | `twice-the-peak`, three runs | 438,000, 377,000, 469,000 | p99 696 to 737 | Not checked |
 | 2 | With the first changes of 481 | The same, in turns with those | 431,000, 451,000, 460,000 | p99 623 to 762 | Not checked |
-| 3 | 7ffe3de7 | Five runs | [performance.md](../docs/performance.md#on-separate-machines) | | Two passed, one missed its marks, two failed on time |
+| 3 | 7ffe3de7 | Five runs | [performance.md](1423-earlier-figures.md#on-separate-machines) | | Two passed, one missed its marks, two failed on time |
 
 No checked run had a wrong, lost or repeated answer. The ramp of set 1 carried 600,000 and that of set 3 did not, so nothing here shows that 7ffe3de7 is faster than 0.3.0.
 

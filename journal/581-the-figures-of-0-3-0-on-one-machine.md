@@ -1,6 +1,6 @@
 # 581: The figures of 0.3.0 on one machine
 
-These were the published figures before the work of entries 500 to 580. They were taken by [the same method](../docs/performance.md#the-method-on-one-machine).
+These were the published figures before the work of entries 500 to 580. They were taken by [the same method](1423-earlier-figures.md#the-method-on-one-machine).
 
 ## The whole venue
 

@@ -15,7 +15,7 @@ The wait of 0.9 s in every second of the cut was gone ([620](620-dialling-a-lost
 
 ## 2. On the release's code
 
-91 other machines with 338 processors ran 6567adbf. [performance.md](../docs/performance.md#the-target) has the three runs of the target and the ramp. **All four failed,** with no wrong answer.
+91 other machines with 338 processors ran 6567adbf. [performance.md](1423-earlier-figures.md#the-target) has the three runs of the target and the ramp. **All four failed,** with no wrong answer.
 
 We made the cut by hand, and came too late for it in the first and third runs. They show only the fall, and then 25 s at 600,000 a second with nothing shed and a p99 of 38 and 41 ms.
 The machines cost 158 processor-hours, about two fifths of them while they stood idle, so we gave them back without the run with TLS.

@@ -483,6 +483,7 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1420](1420-the-targets-last-runs.md) Where the target's time goes on the last design
 - [1421](1421-duplicate-proposals.md) Keeping back proposals that another replica has made
 - [1422](1422-what-sheds-on-one-machine.md) What sheds on one machine, and whether the new admission executes less
+- [1423](1423-earlier-figures.md) The page of figures before it was cut to the current ones
 - [1450](1450-a-testers-trial-of-the-back-office.md) A tester's trial of the back office
 - [1440](1440-checking-0-6-0-under-faults.md) Checking 0.6.0 under faults
 - [1460](1460-a-memory-that-web-servers-share.md) The web servers share a memory at the ports for market data
@@ -1124,3 +1125,4 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [DE1](bugs/DE1-a-damaged-old-entry-halted-the-leader.md) A damaged old entry halted the leader
 - [BG1](bugs/BG1-a-thread-that-caught-up-dropped-wanted-runs.md) A thread that was catching up dropped messages that a subscriber wanted
 - [BG2](bugs/BG2-cancels-by-name-counted-as-waste.md) Cancels by name counted as waste
+- [TW1](bugs/TW1-a-slow-third-witness-stalls-a-failover.md) A slow third witness stalls the venue when a quick one is lost

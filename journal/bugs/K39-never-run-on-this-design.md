@@ -16,8 +16,10 @@ At 2ed4b923 and 086b4ff5 two more followed the others, once each. One step lost 
 
 [Another hour](../652-an-hour-with-the-default-retention.md) had the default retention, and its live heaps levelled off. It failed on time, since builds shared its processors.
 
+[A third hour](../1420-the-targets-last-runs.md#1-the-hour), on a machine of its own, passed. That machine ran no systemd.
+
 The target and `upgrade.toml` have run [on separate machines](../580-the-target-again.md).
 
 ## Still open
 
-There has been no run under load with systemd, no hour that kept the 2 s, and no run as long as the retention period. One stall of 25 s in the second hour is not explained. These are missing runs, so no test can fail for them.
+There has been no run under load with systemd, and no run as long as the retention period. One stall of 25 s in the second hour is not explained. These are missing runs, so no test can fail for them.
