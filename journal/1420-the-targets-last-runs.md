@@ -66,7 +66,7 @@ Times are in ms, and each is the mean over the orders near the median, or over t
 | **All** | | **183** | **1,021** |
 
 A typical order spends 71% of its time waiting for the deciding thread, at its desk or in the stream. It spends 13% being sent, 14% in the roles and desks, and under 1% on disk. Of the slowest, 99% waited longest at their desk.
-They came in the three seconds in which the venue sequenced only 265,000 to 400,000 records. We did not profile those seconds.
+Five in six of them came in the two seconds in which the venue sequenced only 265,000 and 300,000 records. We did not profile those seconds.
 
 | Machines | Processors each | Busy | Withheld: mean, most | Their fullest thread: running, waiting for a processor |
 |---|---|---|---|---|
@@ -107,11 +107,11 @@ These are whole runs of `crash.toml` in turns, on a Zen 3 machine of 32 processo
 | Build | Shed | p50 | p99 | Worst wait | µs a request | Processors withheld |
 |---|---|---|---|---|---|---|
 | 0.5.0 | 4.2% | 63 | 881 | 2,097 | 69 | 0.0 |
-| 3bb2d2000 | 1.3% | 88 | 807 | 1,696 | 68 | 0.0 |
+| 88b5ac6c8 | 1.3% | 88 | 807 | 1,696 | 68 | 0.0 |
 | 0.5.0 | 2.7% | 69 | 737 | 2,376 | 68 | 0.0 |
-| 3bb2d2000 | 1.2% | 59 | 631 | 1,589 | 67 | 0.0 |
+| 88b5ac6c8 | 1.2% | 59 | 631 | 1,589 | 67 | 0.0 |
 | 0.5.0 | 53% | 332 | 1,843 | 3,473 | 102 | 9.6 |
-| 3bb2d2000 | 1.8% | 111 | 852 | 2,073, with two late outcomes | 62 | 0.0 |
+| 88b5ac6c8 | 1.8% | 111 | 852 | 2,073, with two late outcomes | 62 | 0.0 |
 
 The host spoilt one run of 0.5.0. Against the other two, this release sheds about half as much for the same processor time, and most of that in the first four seconds. Earlier pairs showed no such gain. `cascade.toml` and `twice-the-peak.toml` were not run.
 
