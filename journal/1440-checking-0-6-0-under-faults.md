@@ -29,6 +29,8 @@ A web server's `SharedQueries` then goes on naming the old timeline, and `GuestQ
 
 **The outsider has no check for this.** A prompt 503 is neither late nor wrong, and nothing demands that each web order ends with a definite answer. It was seen only in the report's counts.
 
+The web server's half was mended after these runs, as [WQ1](bugs/WQ1-the-web-stayed-down-after-a-restart.md).
+
 ## What the final runs judged
 
 | | Promises |

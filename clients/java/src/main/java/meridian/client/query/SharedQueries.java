@@ -49,7 +49,6 @@ public final class SharedQueries extends SoupReplicaConnection {
     private final int ownSessionId;
     private final String ownPassword;
     private final Executor thread;
-    private final Clock clock;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private Replies replies = new Replies();
     private long lastQueryId;
@@ -69,7 +68,6 @@ public final class SharedQueries extends SoupReplicaConnection {
         super(network, clock, frontEnds, sessionId, password, new ConnectionListener() {});
         this.frontEnds = frontEnds;
         this.thread = thread;
-        this.clock = clock;
         ownSessionId = sessionId;
         ownPassword = password;
     }
