@@ -31,6 +31,19 @@ A web server's `SharedQueries` then goes on naming the old timeline, and `GuestQ
 
 The web server's half was mended after these runs, as [WQ1](bugs/WQ1-the-web-stayed-down-after-a-restart.md).
 
+## After that mend
+
+These ran once each on the code of the release, 8aebec17, on 16 processors with another beside them. The outsider's seed was 14402. Whoever mended WQ1 ran them, with the checks unchanged.
+
+| Run | Result |
+|---|---|
+| `annex customers=1` | Passed. 191 web orders got 503, where 27,266 had before |
+| `audit` | Passed |
+| `hostile-2` | Passed |
+| `testing/upgrade/run 0.5.0` | Passed. The longest wait of 338,545 orders was 80 ms |
+
+The two runs under TLS that had failed were not repeated, since nothing had been mended for them. `testing/closing-check` was not run whole.
+
 ## What the final runs judged
 
 | | Promises |
