@@ -43,6 +43,7 @@ These ran once each on the code of the release, 8aebec17, on 16 processors with 
 | `testing/upgrade/run 0.5.0` | Passed. The longest wait of 338,545 orders was 80 ms |
 
 The two runs under TLS that had failed were not repeated, since nothing had been mended for them. `testing/closing-check` was not run whole.
+Of its 100 chaos schedules, seeds 6000 to 6029 ran, and 29 passed. **Seed 6011 failed** with `FAULT_DID_NOT_LAND`, because a handover that came together with the isolation of a follower found no peer ready to lead. It had no other violation, and was neither traced nor repeated.
 
 ## What the final runs judged
 
