@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- What each message means is in docs/rules.md. Fields may be appended, never moved or retyped. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe"
-                   package="meridian.protocol.sbe" id="7" version="6" byteOrder="littleEndian">
+                   package="meridian.protocol.sbe" id="7" version="7" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>

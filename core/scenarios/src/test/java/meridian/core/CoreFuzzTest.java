@@ -2,6 +2,7 @@ package meridian.core;
 
 import static meridian.reference.generate.SequenceGenerator.VERSION_FIVE;
 import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
+import static meridian.reference.generate.SequenceGenerator.VERSION_SEVEN;
 import static meridian.reference.generate.SequenceGenerator.VERSION_SIX;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,7 +39,8 @@ class CoreFuzzTest {
             opening(VERSION_FOUR + 1),
             opening(VERSION_FOUR + 3),
             opening(VERSION_FIVE + 1),
-            opening(VERSION_SIX + 1));
+            opening(VERSION_SIX + 1),
+            opening(VERSION_SEVEN + 1));
 
     private record Opening(byte[] snapshot, Tape.Player rest) {}
 

@@ -68,7 +68,7 @@ public final class HistoryRecorder implements RecordHandler {
 
     /** Each seed dwells on a few features. */
     private static long mostVariedSeed() {
-        return LongStream.range(SequenceGenerator.VERSION_SIX, SequenceGenerator.VERSION_SIX + 200)
+        return LongStream.range(SequenceGenerator.VERSION_SEVEN, SequenceGenerator.VERSION_SEVEN + 200)
                 .boxed()
                 .map(seed -> Map.entry(seed, kindsOfOutput(seed)))
                 .max(Map.Entry.comparingByValue())

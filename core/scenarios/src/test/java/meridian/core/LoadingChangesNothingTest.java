@@ -2,6 +2,7 @@ package meridian.core;
 
 import static meridian.reference.generate.SequenceGenerator.VERSION_FIVE;
 import static meridian.reference.generate.SequenceGenerator.VERSION_FOUR;
+import static meridian.reference.generate.SequenceGenerator.VERSION_SEVEN;
 import static meridian.reference.generate.SequenceGenerator.VERSION_SIX;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,7 +39,8 @@ class LoadingChangesNothingTest {
     static LongStream seeds() {
         long first = Long.getLong("loading.firstSeed", 1);
         return LongStream.range(first, first + Long.getLong("loading.seeds", 12))
-                .flatMap(seed -> LongStream.of(seed, VERSION_FOUR + seed, VERSION_FIVE + seed, VERSION_SIX + seed));
+                .flatMap(seed -> LongStream.of(
+                        seed, VERSION_FOUR + seed, VERSION_FIVE + seed, VERSION_SIX + seed, VERSION_SEVEN + seed));
     }
 
     /** Most copies live for a few records, so that many states are saved. Some live for long, so that derived order can show. */

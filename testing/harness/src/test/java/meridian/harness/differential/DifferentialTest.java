@@ -116,6 +116,13 @@ class DifferentialTest {
                 .contains(RejectReason.TagForgotten, RejectReason.InvalidLeverage, RejectReason.PositionOpen);
     }
 
+    @Test
+    void theyAlsoDoUnderVersionSeven() {
+        duel(SequenceGenerator.VERSION_SEVEN, EnumSet.allOf(Feature.class));
+
+        assertThat(reached.keySet()).containsAll(OUTCOMES_OF_VERSION_SIX);
+    }
+
     /** Of all the seeds that fail, it reports the one that does so soonest. */
     private void duel(long seedOffset, Set<Feature> features) {
         SortedMap<Long, AssertionError> failures = Collections.synchronizedSortedMap(new TreeMap<>());

@@ -30,6 +30,9 @@ public final class SequenceGenerator implements OutputHandler {
     /** The same under cluster version 6. */
     public static final int VERSION_SIX = 1_400_000_000;
 
+    /** The same under cluster version 7. */
+    public static final int VERSION_SEVEN = 1_600_000_000;
+
     private static final int USUAL_SPOIL_ODDS = 120;
     private static final int MAX_MARKETS = 7;
     private static final int ACTIONS_PER_SHED_ORDER = 200;
@@ -56,7 +59,7 @@ public final class SequenceGenerator implements OutputHandler {
     /** @param hostile whether to include extreme values, damaged bytes and writers that have no right to write */
     public SequenceGenerator(long seed, boolean hostile, Set<Feature> features, RecordHandler handler) {
         dice = new Dice(seed, hostile);
-        int newest = seed < VERSION_FIVE ? 4 : seed < VERSION_SIX ? 5 : 6;
+        int newest = seed < VERSION_FIVE ? 4 : seed < VERSION_SIX ? 5 : seed < VERSION_SEVEN ? 6 : 7;
         int earlier = newest == 4 ? 0 : newest - 1;
         world = new World(dice.oneIn(4), features, newest, seed % 3 == 0 ? earlier : newest);
         tape = new Tape(dice, world, handler);

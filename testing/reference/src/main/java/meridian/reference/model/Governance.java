@@ -30,7 +30,7 @@ import meridian.protocol.sbe.SetWitnessDecoder;
 final class Governance {
     static final int FIRST_VERSION = 3;
 
-    private static final int NEWEST_VERSION = 6;
+    private static final int NEWEST_VERSION = 7;
     private static final int NEWEST_RULES = 2;
     private static final int MAX_WITNESSES = 5;
     private static final long LIVE_NANOS = 5 * Numbers.SECOND;

@@ -37,7 +37,7 @@ final class Rollback {
                 session.logonSendingTime = 0;
                 session.overtakenLag = 0;
             });
-        } else {
+        } else if (earlierVersion == 5) {
             leaveVersionSix();
         }
     }
