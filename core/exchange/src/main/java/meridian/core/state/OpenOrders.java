@@ -20,6 +20,7 @@ public final class OpenOrders {
 
     final OrderIndex index;
 
+    private final Instruments instruments;
     private final Orders orders;
     private final OrderRings bySession;
     private final OrderRings reduceOnly;
@@ -32,7 +33,8 @@ public final class OpenOrders {
     private int quotes;
     private int bringingBalances;
 
-    OpenOrders(Store store, Accounts accounts, Orders orders) {
+    OpenOrders(Store store, Accounts accounts, Instruments instruments, Orders orders) {
+        this.instruments = instruments;
         this.index = new OrderIndex(store, accounts);
         this.orders = orders;
         this.debts = new SearchDebts(store);
@@ -170,9 +172,20 @@ public final class OpenOrders {
         return true;
     }
 
-    /** The lowest ID above this one of a book on which the session may have orders, or 0 if there is surely none. A round begins with 0. */
+    /**
+     * The lowest ID above this one of a book on which the session has orders, or 0. A round begins with 0, and meanwhile no order may be
+     * added, nor end on a book that is still to come.
+     */
     public int nextBook(Account account, int session, int instrument) {
-        return searchesByRings(account) ? instrument + 1 : few.nextBook(account, session, instrument);
+        if (!searchesByRings(account)) {
+            return few.nextBook(account, session, instrument);
+        }
+        for (int book = instrument + 1; book <= instruments.highestRow(); book++) {
+            if (bySession.hasAny(account, session, book)) {
+                return book;
+            }
+        }
+        return 0;
     }
 
     /** @param selection null to count only */

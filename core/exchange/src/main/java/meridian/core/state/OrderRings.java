@@ -83,6 +83,10 @@ record OrderRings(Orders orders, OrderIndex index, Order.Links links, boolean by
         return true;
     }
 
+    boolean hasAny(Account account, int session, int instrument) {
+        return newest(account, session, instrument) != NONE;
+    }
+
     private int newest(Account account, int session, int instrument) {
         long key = key(session, instrument);
         for (int others = 0, row; (row = index.find(account, key, others)) != NONE; others++) {

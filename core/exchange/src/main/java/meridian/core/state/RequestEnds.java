@@ -98,9 +98,8 @@ public final class RequestEnds extends DenseTable {
     private NavigableSet<Long> idsOfOpenOrders(Session session) {
         NavigableSet<Long> ids = new TreeSet<>();
         Account account = new Account(state.accounts).moveTo(session.account());
-        int lastBook = session.openOrders() == 0 ? 0 : state.instruments.highestRow();
         int book = 0;
-        while (book < lastBook && (book = state.openOrders.nextBook(account, session.id(), book)) != 0) {
+        while (session.openOrders() > 0 && (book = state.openOrders.nextBook(account, session.id(), book)) != 0) {
             state.openOrders.visit(account, session.id(), book, 0, NONE, order -> {
                 ids.add(Quotes.clientOrderIdOf(state.orders.get(order, Order.ORDER_REF)));
                 return true;

@@ -74,7 +74,7 @@ public final class State {
     public final Footprint footprint = store.add(new Footprint(this));
     public final DistrustedBooks distrusted = new DistrustedBooks(this);
     public final Books books = new Books(this);
-    public final OpenOrders openOrders = new OpenOrders(store, accounts, orders);
+    public final OpenOrders openOrders = new OpenOrders(store, accounts, instruments, orders);
 
     public final Prefetch prefetch = new Prefetch(this);
 

@@ -239,8 +239,7 @@ public final class MassCancels {
     }
 
     private int nextBook(int after) {
-        boolean mayBeMore = session.openOrders() > 0 && after < state.instruments.highestRow();
-        return mayBeMore ? state.openOrders.nextBook(account, session.id(), after) : 0;
+        return session.openOrders() > 0 ? state.openOrders.nextBook(account, session.id(), after) : 0;
     }
 
     private boolean workOnBook(int book, long belowId, CancelReason reason) {

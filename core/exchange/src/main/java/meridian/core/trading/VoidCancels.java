@@ -113,7 +113,7 @@ public final class VoidCancels {
                 return false;
             }
             book = openOrders.nextBook(account, sessionId, book);
-            if (book == 0 || book > state.instruments.highestRow()) {
+            if (book == 0) {
                 invariant(passedFrozenBook, "an index loses no entry");
                 return false;
             }

@@ -115,8 +115,7 @@ public final class OwnOrders {
 
     private int nextBook(int sessionId, int after) {
         state.visits++;
-        boolean mayBeMore = session.moveTo(sessionId).openOrders() > 0 && after < state.instruments.highestRow();
-        return mayBeMore ? state.openOrders.nextBook(account, sessionId, after) : 0;
+        return session.moveTo(sessionId).openOrders() > 0 ? state.openOrders.nextBook(account, sessionId, after) : 0;
     }
 
     private OwnOrderView view() {

@@ -34,7 +34,8 @@ public interface Proposer {
 
             @Override
             public boolean hasRoom() {
-                return !replica.node().standsBy() && routes.hasRoom();
+                // A halted replica sees an old state, and would repeat the proposal that may have halted it.
+                return !replica.node().standsBy() && replica.haltedAt() == 0 && routes.hasRoom();
             }
 
             @Override
