@@ -18,6 +18,7 @@ import meridian.core.store.CopyMemory;
 import meridian.core.store.Damage;
 import meridian.core.store.Scrub;
 import meridian.core.store.SpareSlabs;
+import meridian.core.trading.Liquidations;
 import meridian.core.trading.Margin;
 import meridian.core.trading.Trading;
 import meridian.core.view.ExchangeView;
@@ -197,6 +198,10 @@ public final class Core extends ExchangeView implements RecordHandler {
             requests.rejectUnread(writerId);
         } else if (bindsTheSequencers(kind, writerId) && canReject(kind, writerId, state.version.active())) {
             dispatch(kind, writerId);
+        } else if (kind == RecordKind.SERVICE) {
+            nodeRecords.onRejectedService(writerId);
+        } else if (kind == RecordKind.TICK) {
+            trading.liquidations().onRejected(Liquidations.ROLL_CALL);
         }
     }
 

@@ -89,6 +89,12 @@ final class NodeRecords {
         admin.members().onLogout(session);
     }
 
+    void onRejectedService(int node) {
+        if (Nodes.inRange(node) && input.isWhole(LiquidateDecoder.TEMPLATE_ID, LiquidateDecoder.lineEncodingOffset())) {
+            liquidations.onRejected(liquidate.accountId());
+        }
+    }
+
     void onService(int node) {
         if (!Nodes.inRange(node)) {
             refuse();

@@ -67,6 +67,7 @@ public final class State {
     public final SafeguardRows safeguardRows = store.add(new SafeguardRows(this));
     public final CancelJobs cancelJobs = store.add(new CancelJobs(store));
     public final RollCallQueue rollCallQueue = store.add(new RollCallQueue(store));
+    public final SparedAccounts spared = store.add(new SparedAccounts(this));
     public final DeleveragingLines deleveragingLines = store.add(new DeleveragingLines(store, passing));
     public final CancelQuotas cancelQuotas = store.add(new CancelQuotas(store));
     public final SweepQuotas sweepQuotas = store.add(new SweepQuotas(store, venue));

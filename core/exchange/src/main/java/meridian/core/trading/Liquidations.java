@@ -11,6 +11,7 @@ import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.RollCallQueue;
 import meridian.core.state.Sides;
+import meridian.core.state.SparedAccounts;
 import meridian.core.state.State;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
@@ -28,7 +29,7 @@ public final class Liquidations {
     /** How many largest holders one record takes. Their orders that it cancels count too. */
     public static final int MOST_LARGEST_HOLDERS = 1_000;
     /** In place of an account, it has the core go on with its own search for distress, unless risk is prompt. */
-    public static final int ROLL_CALL = -1;
+    public static final int ROLL_CALL = SparedAccounts.ROLL_CALLS;
 
     /** In cancelled orders, of which any liquidation may have as many. */
     private static final int MOST_WORK_OF_ROLL_CALL = MassCancels.ORDERS_PER_RECORD;
@@ -96,11 +97,19 @@ public final class Liquidations {
         } else if (account.find(proposal.accountId())) {
             findPool(proposal.instrumentId());
             if (choices.liquidationCount(account, pool) == proposal.liquidationCount()
-                    && !margin.isHealthy(account, pool)) {
+                    && !margin.isHealthy(account, pool)
+                    && !state.spared.include(account.id())) {
                 liquidate(proposal.instrumentId(), proposal);
             }
         }
         deleveraging.keepInLine(proposal);
+    }
+
+    /** For a proposal or a roll call that an operator has rejected. */
+    public void onRejected(int accountId) {
+        if (state.version.active() >= 7 && (accountId == ROLL_CALL || account.find(accountId))) {
+            state.spared.add(accountId);
+        }
     }
 
     private void findPool(int instrumentId) {
@@ -109,7 +118,7 @@ public final class Liquidations {
     }
 
     private void callRoll(int accounts) {
-        if (!state.riskWatch.isPrompt()) {
+        if (!state.riskWatch.isPrompt() && !state.spared.include(ROLL_CALL)) {
             state.riskWatch.callRoll(state.accounts, accounts, queueIfInDistress);
             giveTurns();
         }
@@ -138,7 +147,9 @@ public final class Liquidations {
         mostWork = work() + MOST_WORK_OF_ROLL_CALL;
         for (; !queue.isEmpty() && work() < mostWork; mostWork -= WORK_OF_STEP) {
             account.moveTo(queue.removeFirst());
-            liquidateEachPosition();
+            if (!state.spared.include(account.id())) {
+                liquidateEachPosition();
+            }
             if (work() >= mostWork) {
                 queue.add(account.id());
             }

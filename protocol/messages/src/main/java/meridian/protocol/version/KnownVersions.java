@@ -275,7 +275,9 @@ public final class KnownVersions {
             .withState("venue.clocksInDoubt")
             .withState("instrument.awaitsClocks");
 
-    private static final ClusterVersion SEVEN = new ClusterVersion(7, 2);
+    private static final ClusterVersion SEVEN = new ClusterVersion(7, 2)
+            // A liquidation that an operator has rejected.
+            .withState("sparedAccount");
 
     public static final ClusterVersions ALL = new ClusterVersions(new ClusterVersion(3, 2), FOUR, FIVE, SIX, SEVEN);
 
