@@ -49,6 +49,7 @@ def promote(trial: Any, cluster: Any) -> None:
     fork = re.findall(r"up to (\d+) stands", command(trial, "promote", "west", "--reason", "a drill", "--old-site-is-stopped"))[0]
     (trial.record / "promotion").write_text(json.dumps({"at": began, "fork": int(fork)}))
     trial.hold(3)
+    command(trial, "confirm-access", "--changes-are-repeated")
     # The annex's auctions run most of the time, and a book that the promotion caught in one cannot simply be resumed.
     for book in re.findall(r"(\S+) was not opened: its orders cross", cluster.command("resume", "--all").stdout):
         cluster.command("auction", book, "--seconds", 1)

@@ -62,14 +62,18 @@ final class TimelineChange {
                 id -> state.feedEnds.record(id, state.instruments.listed(id).lastFeedNumber()));
         trading.indexPrices().onTimelineStarted();
         admin.firms().onTimelineStarted();
-        if (holdsBooks()
-                && (started.causeRaw() == TimelineCause.Restored.value()
-                        || started.causeRaw() == TimelineCause.RecordsGivenUp.value())) {
+        if (holdsBooks() && putsAccessInDoubt()) {
             admin.holds().onRecordsLost();
         }
         if (input.holds(TimelineStartedDecoder.BLOCK_LENGTH) && !state.rejectedRecords.includePresent(state.venue)) {
             allowForTheOutage();
         }
+    }
+
+    private boolean putsAccessInDoubt() {
+        return started.causeRaw() == TimelineCause.Restored.value()
+                || started.causeRaw() == TimelineCause.RecordsGivenUp.value()
+                || (started.causeRaw() == TimelineCause.Promoted.value() && state.version.active() >= 7);
     }
 
     private boolean holdsBooks() {

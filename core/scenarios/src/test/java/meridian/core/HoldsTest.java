@@ -44,8 +44,20 @@ class HoldsTest {
     }
 
     @Test
-    void nothingOpensABookOrPaysOutUntilAccessIsConfirmedThroughAnyRestart() throws IOException {
-        send.startTimeline(7, TimelineCause.Restored);
+    void beforeVersionSevenAPromotionLeavesAccessAlone() {
+        Exchange old = Exchange.foundedOn(6);
+
+        old.send.startTimeline(7, TimelineCause.Promoted);
+
+        old.send.setStatus(SPOT, InstrumentStatus.Open);
+
+        assertThat(old.core.instrument(SPOT).status()).isEqualTo(InstrumentStatus.Open);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"Restored", "RecordsGivenUp", "Promoted"})
+    void nothingOpensABookOrPaysOutUntilAccessIsConfirmedThroughAnyRestart(TimelineCause cause) throws IOException {
+        send.startTimeline(7, cause);
         send.startTimeline(8, TimelineCause.ColdStart);
         exchange.goOnBesideACopy();
 

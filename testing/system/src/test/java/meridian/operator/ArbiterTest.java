@@ -155,6 +155,7 @@ class ArbiterTest {
         Cluster cluster = sites.at(WEST).cluster();
 
         sites.promote(WEST);
+        sites.succeed(WEST, "confirm-access --changes-are-repeated");
         sites.succeed(WEST, "resume --all");
         assertThat(sites.succeed(WEST, "reference only-at-the-arbiter")).contains("88");
 

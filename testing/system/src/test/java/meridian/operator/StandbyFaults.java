@@ -175,6 +175,7 @@ class StandbyFaults {
         sites.succeed(survivor, "promote " + survivor + " --reason drill --old-site-is-stopped");
 
         sites.startUntilReady(survivor);
+        sites.succeed(survivor, "confirm-access --changes-are-repeated");
         sites.succeed(survivor, "resume --all");
         requireTradingAt(survivor);
         sites.startUntilReady(lost);

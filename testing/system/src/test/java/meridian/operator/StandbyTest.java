@@ -168,6 +168,8 @@ class StandbyTest {
                     .failsWithin(PATIENCE)
                     .withThrowableThat()
                     .withMessageContaining("InstrumentNotOpen");
+            assertThat(refusalOf("withdraw 11 1 USD --reference too-early")).contains("AccessUnconfirmed");
+            sites.succeed(WEST, "confirm-access --changes-are-repeated");
             assertThat(sites.succeed(WEST, "resume --all")).startsWith("4 books");
         }
         Shell.succeedInTime(sites.at(WEST).directory(), "order buy 0.001 BTC-USD");
@@ -277,6 +279,7 @@ class StandbyTest {
 
         assertThat(promote(EAST)).isGreaterThan(lastKept);
 
+        sites.succeed(EAST, "confirm-access --changes-are-repeated");
         sites.succeed(EAST, "resume --all");
         Shell.succeedInTime(sites.at(EAST).directory(), "order buy 0.001 BTC-USD");
         sites.startUntilReady(EAST);
