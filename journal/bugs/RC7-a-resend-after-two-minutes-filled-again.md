@@ -1,6 +1,6 @@
 # RC7: A resend after two minutes was filled again
 
-Status: partly fixed. A request that is made afresh makes a second order once its tag has been forgotten, which happens only after five minutes, and when [its room is needed](../../docs/tags.md#how-long-a-tag-is-remembered). [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) says what a whole fix would cost.
+Status: partly fixed. A request that is made afresh, and whose tag is no UUID of version 7, makes a second order once its tag has been forgotten, which happens only after five minutes, and when [its room is needed](../../docs/tags.md#how-long-a-tag-is-remembered). [Journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) says what a whole fix would cost.
 
 Found by: the outside test of the whole cluster under faults, and before that as X16.
 
@@ -19,6 +19,8 @@ Each session's last 4,096 older tags are also kept with no limit of time. [Journ
 
 Once version 6 is final, no time ends a tag. The default heap holds 15 million, those of orders that never traded go first, and a copy that shows its age is refused if it may be older than the memory. [Journal 860](../860-tags-on-pages.md) has that design.
 
+Once version 7 is final, a tag that is a UUID of version 7 is held against the same horizon by its own time. That is exact at any age, and takes no memory.
+
 ## Why the rest cannot be mended in the core
 
 A resend that shows its age is refused however old it is. A binary one has its client order ID, a copied web request its timestamp, and a FIX one its OrigSendingTime or TransactTime.
@@ -34,7 +36,7 @@ The real core was run with its entries in a mapped file, and its index in memory
 
 ## Test
 
-`TagsTest.noAgeEndsATagWhileThereIsRoom` and `TagMemoryTest`, and for version 5 the tests in `TagsTest` that name it. `TagMemoryTest.aTagOutlastsAnyNumberOfOthers` is expected to fail.
+`TagsTest.noAgeEndsATagWhileThereIsRoom` and `TagMemoryTest`, and for version 5 the tests in `TagsTest` that name it. `TagMemoryTest.aTagThatSaysWhenItWasMadeMakesOneOrderAtAnyAge` has the UUIDs. `TagMemoryTest.aTagOutlastsAnyNumberOfOthers` is expected to fail.
 
 ## Cost
 

@@ -269,6 +269,7 @@
       <validValue name="Refused">6</validValue>
       <validValue name="Status">7</validValue>
       <validValue name="MassCancelled">8</validValue>
+      <validValue name="Undecided" sinceVersion="7">9</validValue>
     </enum>
     <enum name="MarginMode" encodingType="uint8">
       <validValue name="Unchanged">0</validValue>

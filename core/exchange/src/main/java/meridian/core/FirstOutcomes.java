@@ -10,6 +10,7 @@ import meridian.core.wire.Breach;
 import meridian.core.wire.FixReports;
 import meridian.core.wire.Input;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ShedTaggedDecoder;
 
@@ -55,14 +56,26 @@ final class FirstOutcomes {
 
     /** An earlier copy may have been made some time before this one, so the account's tags must go back twice as far. */
     void onMadeAt(Session session, long madeMillis) {
+        isOld = isBeforeHorizon(session, madeMillis);
+    }
+
+    private boolean isBeforeHorizon(Session session, long madeMillis) {
         long nowMillis = state.venue.nowNanos() / NANOS_PER_MILLI;
-        isOld = state.tagHorizons.isAfter(
+        return state.tagHorizons.isAfter(
                 session.account(), 2 * Math.max(0, Math.min(madeMillis, nowMillis)) - nowMillis);
     }
 
     /** Whether the request must not be carried out, since its tag may have had an outcome that is no longer known. */
     boolean isTooOld(Session session) {
-        return isOld && takeTag(session);
+        return (isOld || mayHaveDatedTag()) && takeTag(session) && isOld;
+    }
+
+    /** It spares most requests the reading of their tags. */
+    private boolean mayHaveDatedTag() {
+        return fix.isInTurn()
+                ? reports.request.clOrdId(DatedTags.VERSION_AT) == DatedTags.VERSION
+                : input.templateId() == ExtendedOrderDecoder.TEMPLATE_ID
+                        && order.tag(DatedTags.VERSION_AT) == DatedTags.VERSION;
     }
 
     /** Whether the request has a tag, which is then in hand. */
@@ -77,13 +90,15 @@ final class FirstOutcomes {
             reports.request.getClOrdId(tag.bytes, 0);
         } else if (session.isDisabled() || session.isLocked()) {
             return false;
-        } else if (input.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.attachToEncodingOffset())) {
+        } else if (isOrder()) {
             order.getTag(tag.bytes, 0);
         } else if (input.isWhole(ShedTaggedDecoder.TEMPLATE_ID, ShedTaggedDecoder.BLOCK_LENGTH)) {
             shed.getTag(tag.bytes, 0);
         } else {
             return false;
         }
+        long madeMillis = state.version.finalised() >= 7 ? DatedTags.madeMillis(tag.bytes) : DatedTags.UNDATED;
+        isOld |= madeMillis != DatedTags.UNDATED && isBeforeHorizon(session, madeMillis);
         return tag.pack() && !tag.isEmpty();
     }
 
@@ -94,12 +109,34 @@ final class FirstOutcomes {
                 return refusal == RejectReason.Replayed ? refusal : RejectReason.TagForgotten;
             }
             breach.copyTo(refusal, fix.isInTurn() ? reports.request.faultyTag() : 0, first);
+            first.setUnplaced(!hasPlace(session));
             state.tagMemory.addRejection(session, tag, first);
         } else if (first.rejection() == null) {
             return breach.naming(RejectReason.DuplicateTag, first);
         } else {
             reports.repeatRejection(first.faultyTag());
+            if (isUndecided() && hasPlace(session)) {
+                first.setUnplaced(false);
+                state.tagMemory.addRejection(session, tag, first);
+            }
         }
-        return breach.finalOf(first);
+        if (isUndecided()) {
+            fix.leaveUndecided();
+        }
+        return breach.repeat(first, !isUndecided());
+    }
+
+    /** Only a rejection that will be remembered may be called final. */
+    private boolean isUndecided() {
+        return first.isUnplaced() && state.version.finalised() >= 7;
+    }
+
+    private boolean hasPlace(Session session) {
+        boolean closes = state.version.finalised() >= 7 && isOrder() && order.reduceOnly() == Flag.Yes;
+        return state.tagMemory.hasPlace(session.account(), closes);
+    }
+
+    private boolean isOrder() {
+        return input.isWhole(ExtendedOrderDecoder.TEMPLATE_ID, ExtendedOrderDecoder.attachToEncodingOffset());
     }
 }

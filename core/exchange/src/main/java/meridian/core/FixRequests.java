@@ -45,6 +45,7 @@ final class FixRequests {
     private final Tag lastName = new Tag();
     private boolean isInTurn;
     private boolean isCopyOfAnOrder;
+    private boolean isUndecided;
     private RejectReason flaw;
 
     private long deadlineNanos;
@@ -70,6 +71,7 @@ final class FixRequests {
     /** Afterwards the input is the cargo, unless the request has a {@link #flaw} or asks for a status. */
     void begin(Session session) {
         reports.beginAnswering(input);
+        isUndecided = false;
         isInTurn = input.isWhole(FixRequestDecoder.TEMPLATE_ID, FixRequestDecoder.BLOCK_LENGTH)
                 && session.speaksFix()
                 && request.logon() == engine.moveTo(session.id()).logon()
@@ -122,6 +124,11 @@ final class FixRequests {
         flaw = reason;
     }
 
+    /** This copy is rejected, but the engine must not take that for the fate of its order. */
+    void leaveUndecided() {
+        isUndecided = true;
+    }
+
     /** @param refusal null if the request has had another outcome */
     void end(Session session, RejectReason refusal) {
         if (isInTurn
@@ -135,7 +142,7 @@ final class FixRequests {
             }
             reports.answer(
                     session,
-                    isStatus ? FixExecType.Status : FixExecType.Refused,
+                    isStatus ? FixExecType.Status : isUndecided ? FixExecType.Undecided : FixExecType.Refused,
                     flawOr(refusal),
                     isNamed ? order : null,
                     hasEnded);

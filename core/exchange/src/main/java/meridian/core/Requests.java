@@ -128,6 +128,7 @@ final class Requests {
         if (isFix) {
             fix.end(session, refusal);
         }
+        once.end(session, refusal != null);
         session.countRequest();
     }
 

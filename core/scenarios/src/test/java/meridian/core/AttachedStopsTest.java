@@ -72,6 +72,54 @@ class AttachedStopsTest {
     }
 
     @Test
+    void noneOfAPositionsStopsCanTriggerBeforeTheLastHasBeenJudged() {
+        aliceBuysTen();
+        bob.buys(10).at(101);
+        alice.sells(10).attachedTo(Order).takeProfit(102).atMarket();
+        moveTo(102);
+
+        alice.sells(10).attachedTo(Position).withStops(1).stop(98).atMarket();
+
+        alice.hears("rejected: WouldTrigger 1", "cancelled #2: 10 ParentEnded");
+        assertThat(alice.size()).isEqualTo(10);
+        assertThat(exchange.core.openOrders()).isEqualTo(1);
+    }
+
+    @Test
+    void theLastOnesOwnRejectionTakesTheOthersAway() {
+        aliceBuysTen();
+        alice.sells(10).attachedTo(Order).takeProfit(102).atMarket();
+
+        alice.sells(10).attachedTo(Position).withStops(1).stop(105).atMarket();
+
+        alice.hears("rejected: WouldTrigger 0", "cancelled #2: 10 ParentEnded");
+    }
+
+    @Test
+    void norIsTheLastAcceptedWithoutThem() {
+        aliceBuysTen();
+        alice.sells(0).attachedTo(Order).takeProfit(102).atMarket();
+
+        alice.sells(10).attachedTo(Position).withStops(1).stop(98).atMarket();
+
+        alice.isRefused(RejectReason.UnknownOrder);
+    }
+
+    @Test
+    void togetherTheyAreArmedAndEndWithThePosition() throws IOException {
+        aliceBuysTen();
+        bob.buys(10).at(101);
+        alice.sells(10).attachedTo(Order).takeProfit(102).atMarket();
+        alice.sells(10).attachedTo(Position).withStops(1).stop(98).atMarket();
+        exchange.goOnBesideACopy();
+
+        moveTo(102);
+
+        assertThat(alice.size()).isZero();
+        assertThat(exchange.core.openOrders()).isZero();
+    }
+
+    @Test
     void noReplaceTakesAnOrderPastItsOwnStop() {
         alice.sells(10).attachedTo(Order).stop(96).atMarket();
         alice.buys(10).withStops(1).at(98);

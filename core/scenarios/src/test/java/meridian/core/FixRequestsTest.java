@@ -168,6 +168,23 @@ class FixRequestsTest {
     }
 
     @Test
+    void oneThatTheVenueHasNoRoomToRememberLeavesItsOrderUndecided() {
+        send.alive(Sender.NODE, 2, 1);
+        send.tick();
+        for (int count = 0; count < 300; count++) {
+            buy("earlier" + count, 1, 0);
+        }
+
+        buy("a", 5, 99);
+        hears(refused("a/", RejectReason.VenueFull).replace("Refused", "Undecided"));
+
+        send.alive(Sender.NODE, 2, 4_096);
+        send.tick();
+        buy("a", 5, 99);
+        hears(refused("a/", RejectReason.VenueFull));
+    }
+
+    @Test
     void soIsARejectedReplace() {
         buy("a", 5, 98);
         replace("b", "a", 5_000, 99);

@@ -8,6 +8,7 @@ import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Trader;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
 import meridian.protocol.sbe.ShedEncoder;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,36 @@ class OnceTest {
         replaceOnce(alice.buys(5).at(99));
         alice.isRefused(RejectReason.Replayed);
         exchange.expectBids(SPOT, level(5, 99));
+    }
+
+    @Test
+    void norCanACopyOfItThatWasSignedEarlierAndComesLater() throws IOException {
+        long order = alice.buys(5).at(99);
+        amend(order, 20_000, 2_000);
+        alice.isRefused(RejectReason.InsufficientFunds);
+        exchange.send.deposit(alice.account(), Exchange.DOLLARS, 5_000_000);
+        exchange.goOnBesideACopy();
+
+        amend(order, 20_000, 1_000);
+        alice.isRefused(RejectReason.Replayed);
+        exchange.expectBids(SPOT, level(5, 99));
+
+        amend(order, 6, 1_500);
+        exchange.expectBids(SPOT, level(6, 99));
+        amend(order, 20_000, 3_000);
+        exchange.expectBids(SPOT, level(20_000, 99));
+    }
+
+    @Test
+    void ofSeveralRejectedCopiesTheNewestCounts() {
+        long order = alice.buys(5).at(99);
+        amend(order, 20_000, 1_000);
+        amend(order, 20_000, 3_000);
+        exchange.send.deposit(alice.account(), Exchange.DOLLARS, 5_000_000);
+
+        amend(order, 20_000, 2_000);
+
+        alice.isRefused(RejectReason.Replayed);
     }
 
     @Test
@@ -76,6 +107,17 @@ class OnceTest {
                 .price(97)
                 .quantity(5);
         exchange.send.requestOnce(alice.session(), 7, 1);
+    }
+
+    /** Each copy has a nonce and a deadline of its own. */
+    private void amend(long orderRef, long quantity, long madeAt) {
+        exchange.send
+                .write(new ReplaceAccountOrderEncoder()::wrapAndApplyHeader)
+                .deadline(Long.MAX_VALUE - madeAt)
+                .sessionId(alice.session())
+                .orderRef(orderRef)
+                .quantity(quantity);
+        exchange.send.requestOnce(alice.session(), madeAt, madeAt);
     }
 
     private void cancelAllOnce(Trader trader, long nonce, long madeAt) {

@@ -1,6 +1,7 @@
 package meridian.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static meridian.core.fixture.Exchange.COINS;
 import static meridian.core.fixture.Exchange.DOLLARS;
 import static meridian.core.fixture.Exchange.SPOT;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import meridian.core.fixture.Cores;
 import meridian.core.fixture.Sender;
@@ -23,6 +25,7 @@ import meridian.core.view.TagMemoryView;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
@@ -55,6 +58,9 @@ class TagMemoryTest {
     private final Core core = new Core(this::onOutput);
     private final Sender send = new Sender(core);
     private long tags;
+
+    /** Whether the last order has been rejected for good. */
+    private boolean isFinal;
 
     @BeforeEach
     void open() {
@@ -137,6 +143,66 @@ class TagMemoryTest {
         tags = refused - 1;
         order(BUSY, 99);
         assertThat(rejections).containsExactly(RejectReason.VenueFull);
+    }
+
+    @Test
+    void atAnyPaceNoOrderExecutesWithinFiveMinutesOfARejectionThatWasCalledFinal() {
+        List<Long> rejectedForGood = new ArrayList<>();
+        for (int count = 0; count < OVERFLOW; count++) {
+            order(BUSY, count % 100 == 0 ? 0 : 99);
+            if (isFinal) {
+                rejectedForGood.add(tags);
+            }
+        }
+        send.alive(Sender.NODE, 2, 4 * HEAP_MEGABYTES);
+        pass(100);
+
+        assertThat(rejectedForGood).hasSizeGreaterThan(500).allMatch(tag -> {
+            tags = tag - 1;
+            order(BUSY, 99);
+            return isFinal;
+        });
+    }
+
+    @Test
+    void aRefusalBecomesFinalWhenItIsRepeatedOnceThereIsAPlace() throws IOException {
+        flood(BUSY, 110_000);
+        long refused = tags--;
+        order(BUSY, 99);
+        assertThat(isFinal).isFalse();
+        letFiveMinutesPass();
+
+        tags = refused - 1;
+        order(BUSY, 99);
+        assertThat(isFinal).isTrue();
+
+        for (int count = 0; count < OVERFLOW; count++) {
+            order(BUSY, 99);
+        }
+        tags = refused - 1;
+        order(BUSY, 99);
+        assertThat(isFinal).isTrue();
+        core.verify();
+        assertThat(Cores.load(Cores.snapshot(core)).tagMemory()).isEqualTo(core.tagMemory());
+    }
+
+    @Test
+    void aTagThatSaysWhenItWasMadeMakesOneOrderAtAnyAge() {
+        String old = uuidOfNow();
+        order(BUSY, 99, old);
+        trickle(BUSY, OVERFLOW);
+
+        order(BUSY, 99, uuidOfNow());
+        order(BUSY, 99, old.replace("-7", "-4"));
+        order(BUSY, 99, "00" + old.substring(2));
+        assertThat(rejections).isEmpty();
+
+        order(BUSY, 99, old);
+        assertThat(rejections).containsExactly(RejectReason.TagForgotten);
+    }
+
+    private String uuidOfNow() {
+        return new UUID(NANOSECONDS.toMillis(send.nowNanos()) << 16 | 0x7abc, 0x9abc_def0_1234_5678L).toString();
     }
 
     @Test
@@ -282,10 +348,15 @@ class TagMemoryTest {
     }
 
     private void order(int session, long price) {
+        order(session, price, Long.toString(++tags));
+    }
+
+    private void order(int session, long price, String tag) {
+        isFinal = false;
         send.order(SPOT, Side.Buy, price, 1).timeInForce(TimeInForce.ImmediateOrCancel);
         new ExtendedOrderEncoder()
                 .wrapAndApplyHeader(send.message(), 0, new MessageHeaderEncoder())
-                .tag(Long.toString(++tags));
+                .tag(tag);
         send.request(session);
     }
 
@@ -296,9 +367,10 @@ class TagMemoryTest {
 
     private void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
         if (Envelope.templateId(message, offset) == RejectedDecoder.TEMPLATE_ID) {
-            rejections.add(new RejectedDecoder()
-                    .wrapAndApplyHeader(message, offset, new MessageHeaderDecoder())
-                    .reason());
+            RejectedDecoder rejected =
+                    new RejectedDecoder().wrapAndApplyHeader(message, offset, new MessageHeaderDecoder());
+            rejections.add(rejected.reason());
+            isFinal = rejected.finalForTag() == Flag.Yes;
         }
     }
 }

@@ -60,17 +60,27 @@ public final class AttachedOrders extends OrderAttribute {
 
     /** It claims all of its session's unclaimed stops. */
     public void addParent(Order parent) {
-        for (int stop; (stop = firstUnclaimed(parent.account(), parent.session())) != NONE; unclaimed--) {
-            sorted.remove(stop);
+        for (int stop; (stop = firstUnclaimed(parent.account(), parent.session())) != NONE; ) {
             set(stop, PARENT, parent.id());
-            setStage(stop, Stage.DORMANT);
-            set(stop, LIST, listOf(parent.account(), parent.instrument()));
-            sorted.add(stop);
+            claim(stop, Stage.DORMANT, parent);
         }
         int row = attach(parent);
         set(row, PARENT, parent.id());
         setStage(row, Stage.DORMANT);
         list(row, parent);
+    }
+
+    /** For an unclaimed stop, which then belongs to the same position as that one. */
+    public void giveToPosition(int row, Order other) {
+        claim(row, Stage.ARMED, other);
+    }
+
+    private void claim(int row, Stage stage, Order by) {
+        unclaimed--;
+        sorted.remove(row);
+        setStage(row, stage);
+        set(row, LIST, listOf(by.account(), by.instrument()));
+        sorted.add(row);
     }
 
     /** For an account that has any of these, once the fill is in its position. */

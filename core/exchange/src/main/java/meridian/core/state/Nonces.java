@@ -39,16 +39,36 @@ public final class Nonces extends PooledTable {
 
     /** Returns false, and changes nothing, if the session has spent it before or may have. */
     public boolean spend(int session, long nonce, long madeAt) {
-        if (madeAt <= state.nonceHorizons.of(session) || has(session, nonce)) {
+        if (madeAt <= state.nonceHorizons.of(session) || find(session, nonce) != NONE) {
             return false;
         }
+        add(session, nonce, madeAt);
+        return true;
+    }
+
+    /** @param terms the hash of a rejected request's, which waits in the queue like a nonce */
+    public void noteRejection(int session, long terms, long madeAt) {
+        int row = find(session, terms);
+        if (row == NONE) {
+            add(session, terms, madeAt);
+        } else {
+            set(row, MADE_AT, Math.max(madeAt, get(row, MADE_AT)));
+        }
+    }
+
+    /** Whether a request with these terms that was made after that time has been rejected. */
+    public boolean hasRejectionAfter(int session, long terms, long madeAt) {
+        int row = find(session, terms);
+        return row != NONE && get(row, MADE_AT) > madeAt;
+    }
+
+    private void add(int session, long nonce, long madeAt) {
         int row = insert(state.venue.sequence());
         hashIn(row, fill(row, SESSION, session) + fill(row, NONCE, nonce) + fill(row, MADE_AT, madeAt));
         enqueue(row);
         if (count > places()) {
             forgetOldest();
         }
-        return true;
     }
 
     @Override
@@ -91,14 +111,14 @@ public final class Nonces extends PooledTable {
         return state.footprint.room() / ROOM_PER_NONCE_BYTES;
     }
 
-    private boolean has(int session, long nonce) {
+    private int find(int session, long nonce) {
         int row = byNonce.first(hash(session, nonce));
         for (int steps = 0;
                 row != NONE && (get(byNonce.checked(row, steps), NONCE) != nonce || getInt(row, SESSION) != session);
                 steps++) {
             row = byNonce.next(row);
         }
-        return row != NONE;
+        return row;
     }
 
     private void enqueue(int row) {

@@ -112,13 +112,13 @@ public final class TagMemory implements TagPages.Entries {
         return pages.hasPlace(account, closes);
     }
 
-    /** The account must not have the tag. */
+    /** The account must not have the tag, or only for the same rejection without a place. */
     public void addRejection(Session session, Tag tag, TagOutcome outcome) {
         takePrint(session.account(), tag);
         long fields = REASON.pack(outcome.rejection.value())
                 | DETAIL.pack(outcome.detail)
                 | FAULTY_TAG.pack(outcome.faultyTag);
-        Kind kind = hasPlace(session.account(), false) ? Kind.UNTRADED : Kind.UNPLACED;
+        Kind kind = outcome.isUnplaced ? Kind.UNPLACED : Kind.UNTRADED;
         finish(begin(session.id(), kind, REJECTED, fields, outcome.allowed, outcome.actual));
     }
 
@@ -182,22 +182,25 @@ public final class TagMemory implements TagPages.Entries {
     /** Returns whether the account has the tag. An order's earlier tags count only for as long as the order is known. */
     boolean lookUp(int account, Tag tag, TagOutcome into) {
         takePrint(account, tag);
+        boolean isKnown = false;
         for (int others = 0; ; others++) {
             int at = find(account, false, others);
             if (at == HashIndex.NONE) {
-                return false;
+                return isKnown;
             }
             if (get(at, FORM) == REJECTED) {
                 RejectReason reason = RejectReason.get((short) get(at, REASON));
                 into.setRejection(
                         reason, get(at, DETAIL), pages.read(at + 2), pages.read(at + 3), (int) get(at, FAULTY_TAG));
-                return true;
-            }
-            if (get(at, FORM) != RENAMED) {
+                into.isUnplaced = pages.isUnplacedAt(at);
+                if (!into.isUnplaced) {
+                    return true;
+                }
+                isKnown = true; // It may have been given a place since.
+            } else if (get(at, FORM) != RENAMED) {
                 readEnded(at, into);
                 return true;
-            }
-            if (follow(account, pages.sessionAt(at), pages.read(at + 2), into)) {
+            } else if (follow(account, pages.sessionAt(at), pages.read(at + 2), into)) {
                 return true;
             }
         }

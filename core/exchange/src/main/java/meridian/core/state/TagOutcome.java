@@ -16,6 +16,7 @@ public final class TagOutcome {
     long allowed;
     long actual;
     int faultyTag;
+    boolean isUnplaced;
 
     long orderId;
     int session;
@@ -47,6 +48,15 @@ public final class TagOutcome {
     }
 
     /** Null if the request made an order. */
+    /** Whether it is a rejection that can be forgotten within five minutes. */
+    public boolean isUnplaced() {
+        return isUnplaced;
+    }
+
+    public void setUnplaced(boolean unplaced) {
+        isUnplaced = unplaced;
+    }
+
     public RejectReason rejection() {
         return rejection;
     }

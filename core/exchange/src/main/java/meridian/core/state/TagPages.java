@@ -187,6 +187,10 @@ final class TagPages extends PackedTable {
         return series(address / WIDTH) >>> KIND_BITS;
     }
 
+    boolean isUnplacedAt(int address) {
+        return isOf(address / WIDTH, Kind.UNPLACED);
+    }
+
     int accountAt(int address) {
         return owner.moveTo(sessionAt(address)).account();
     }

@@ -9,6 +9,7 @@ import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.Session;
 import meridian.core.state.State;
+import meridian.core.state.StopQueues;
 import meridian.core.state.Ticket;
 import meridian.core.wire.Breach;
 import meridian.core.wire.Input;
@@ -54,14 +55,15 @@ public final class Attachments {
         return (request.attachToRaw() | request.attachedStops()) != 0 || request.triggerKind() == TriggerKind.Trailing;
     }
 
-    static boolean areValid(Instrument book, ExtendedOrderDecoder request) {
+    boolean areValid(Instrument book, ExtendedOrderDecoder request) {
         boolean reduceOnly = request.reduceOnly() == Flag.Yes;
         TriggerKind kind = request.triggerKind();
+        boolean mayClaim = !reduceOnly || (request.attachTo() == Attachment.Position && state.version.active() >= 7);
         return Input.isValid(request.attachTo(), Attachment.SBE_UNKNOWN)
                 && (request.attachTo() == Attachment.None || (reduceOnly && kind != TriggerKind.None))
                 && (request.attachTo() != Attachment.Order || kind != TriggerKind.Trailing)
                 && request.attachedStops() <= MOST_OF_A_PARENT
-                && (request.attachedStops() == 0 || (book.isPerpetual() && !reduceOnly));
+                && (request.attachedStops() == 0 || (book.isPerpetual() && mayClaim));
     }
 
     RejectReason check(Ticket sender, Instrument book, ExtendedOrderDecoder request) {
@@ -70,9 +72,10 @@ public final class Attachments {
         RejectReason refusal = null;
         int more = 0;
         if (request.attachTo() == Attachment.Position) {
-            more = 1;
+            more = request.attachedStops() + 1;
             boolean opposes = position.find(account, book.id()).opposite(book.side(request.side())) > 0;
             refusal = opposes ? null : breach.of(RejectReason.WouldNotReduce, 0, request.quantity());
+            refusal = refusal != null || more == 1 ? refusal : checkCompanions(firstUnclaimed, book, request);
         } else if (request.attachTo() == Attachment.Order) {
             refusal = checkCount(attached.countFrom(firstUnclaimed) + 1, MOST_OF_A_PARENT);
         } else if (request.attachedStops() > 0) {
@@ -90,7 +93,12 @@ public final class Attachments {
 
     /** For an order that has passed all its checks, and is attached by now if it is a stop. */
     void accept(Order order, ExtendedOrderDecoder request) {
-        if (request.attachedStops() > 0) {
+        if (request.attachedStops() > 0 && request.attachTo() == Attachment.Position) {
+            for (int row; (row = attached.firstUnclaimed(order.account(), order.session())) != NONE; ) {
+                attached.giveToPosition(row, order);
+                state.stops.arm(stop.moveTo(attached.orderRow(row)));
+            }
+        } else if (request.attachedStops() > 0) {
             attached.addParent(order);
         }
         state.safeguardRows.attached.raiseTo(rows());
@@ -164,6 +172,26 @@ public final class Attachments {
             RejectReason refusal = brackets.checkStop(entry, stop, state.stops.trigger(stop));
             if (refusal != null) {
                 return refusal;
+            }
+        }
+        return null;
+    }
+
+    /** The stops that are to be armed together with the last. None can trigger until all have passed. */
+    private RejectReason checkCompanions(int first, Instrument book, ExtendedOrderDecoder last) {
+        if (attached.countFrom(first) != last.attachedStops()) {
+            return RejectReason.UnknownOrder;
+        }
+        int place = 1;
+        for (int row = first; row != NONE; row = attached.next(row), place++) {
+            stop.moveTo(attached.orderRow(row));
+            if (stop.instrument() != book.id() || stop.side() != last.side()) {
+                return RejectReason.InvalidField;
+            }
+            int queue = state.stops.queue(stop);
+            long extreme = state.stopQueues.extreme(book, queue);
+            if (StopQueues.reaches(queue, extreme, state.stops.trigger(stop))) {
+                return breach.of(RejectReason.WouldTrigger, place, extreme, state.stops.trigger(stop));
             }
         }
         return null;

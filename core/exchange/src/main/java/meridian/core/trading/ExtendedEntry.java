@@ -125,6 +125,6 @@ public final class ExtendedEntry {
                 ? BuysByAmount.isValid(instrument, request)
                 : StopEntry.hasValidTrigger(
                         request, version.finalised() >= 6 && StopEntry.isValidTrail(instrument, request));
-        return valid && Attachments.areValid(instrument, request) ? refusal : RejectReason.InvalidField;
+        return valid && attachments.areValid(instrument, request) ? refusal : RejectReason.InvalidField;
     }
 }

@@ -49,8 +49,8 @@ public final class Breach {
     }
 
     /** Returns the reason of the rejection that a tag has. */
-    public RejectReason finalOf(TagOutcome outcome) {
-        isFinalForTag = true;
+    public RejectReason repeat(TagOutcome outcome, boolean isFinal) {
+        isFinalForTag = isFinal;
         return of(outcome.rejection(), outcome.detail(), outcome.allowed(), outcome.actual());
     }
 

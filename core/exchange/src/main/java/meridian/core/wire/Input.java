@@ -113,6 +113,11 @@ public final class Input {
         return Envelope.deadline(buffer, HEADER, length());
     }
 
+    /** Of the template, and of the block's bytes from the first offset up to the second. */
+    public long hash(int from, int to) {
+        return Rapidhash.of(bytes, BLOCK + from, to - from) + templateId;
+    }
+
     public boolean holds(int length) {
         return Math.min(blockLength, activeLength) >= length;
     }

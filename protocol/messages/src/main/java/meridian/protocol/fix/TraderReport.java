@@ -44,6 +44,8 @@ public final class TraderReport {
     private static final int COLLATERAL_REJECTED = 3;
 
     /** A BusinessRejectReason. */
+    private static final int APPLICATION_NOT_AVAILABLE = 4;
+
     private static final int UNKNOWN_ID = 1;
 
     /** In an ExecID. It makes that differ from every fill's. */
@@ -62,7 +64,7 @@ public final class TraderReport {
 
     /** Of any report but the answer to a choice of leverage. */
     public static char type(FixOrderReportDecoder report) {
-        if (report.refusal() == RejectReason.TagForgotten) {
+        if (report.refusal() == RejectReason.TagForgotten || report.execType() == FixExecType.Undecided) {
             return Fix.BUSINESS_REJECT;
         }
         boolean isAboutAChange = report.kind() == FixRequestKind.Cancel || report.kind() == FixRequestKind.Replace;
@@ -97,17 +99,18 @@ public final class TraderReport {
 
     /** An ExecutionReport would have to give the order some OrdStatus. This message has no field for the report's number. */
     private static void writeUnknownFate(FixOrderReportDecoder report, FixWriter message) {
+        boolean isUndecided = report.execType() == FixExecType.Undecided;
+        String why = isUndecided
+                ? "VenueFull: this copy has no effect, and the venue has no room to remember that; send it again later"
+                : "TagForgotten: this copy has no effect, and is too old for the venue to know what became of the first";
         message.character(
                         Tag.REF_MSG_TYPE,
                         report.kind() == FixRequestKind.Replace
                                 ? Fix.ORDER_CANCEL_REPLACE_REQUEST
                                 : Fix.NEW_ORDER_SINGLE)
                 .text(Tag.BUSINESS_REJECT_REF_ID, report.clOrdId())
-                .integer(Tag.BUSINESS_REJECT_REASON, UNKNOWN_ID)
-                .text(
-                        Tag.TEXT,
-                        "TagForgotten: this copy has no effect, and is too old for the venue to know what became of the first (report "
-                                + report.reportNumber() + ")");
+                .integer(Tag.BUSINESS_REJECT_REASON, isUndecided ? APPLICATION_NOT_AVAILABLE : UNKNOWN_ID)
+                .text(Tag.TEXT, why + " (report " + report.reportNumber() + ")");
     }
 
     private static void writeExecutionReport(FixOrderReportDecoder report, Notation notation, FixWriter message) {

@@ -19,20 +19,31 @@ class TraderReportTest {
         assertThat(triggeredUnder(6)).contains("|150=D|", "|378=8|");
     }
 
+    @Test
+    void anUndecidedOrderIsNotCalledRejected() {
+        assertThat(written(FixExecType.Undecided, 7))
+                .contains("|35=j|", "|380=4|", "|58=VenueFull")
+                .doesNotContain("|39=");
+    }
+
     private static String triggeredUnder(int version) {
+        return written(FixExecType.Triggered, version);
+    }
+
+    private static String written(FixExecType type, int version) {
         UnsafeBuffer report = new UnsafeBuffer(new byte[1_024]);
         MessageHeaderEncoder header = new MessageHeaderEncoder();
         new FixOrderReportEncoder()
                 .wrapAndApplyHeader(report, 0, header)
                 .orderId(1)
                 .side(Side.Buy)
-                .execType(FixExecType.Triggered);
+                .clOrdId("a")
+                .execType(type);
         header.version(version);
-        FixWriter message = new FixWriter("A", "B").begin(Fix.EXECUTION_REPORT, 1, 0);
-        TraderReport.write(
-                new FixOrderReportDecoder().wrapAndApplyHeader(report, 0, new MessageHeaderDecoder()),
-                new ExecutionReport.Notation("BTC-USD", 2, 8, 6),
-                message);
+        FixOrderReportDecoder read =
+                new FixOrderReportDecoder().wrapAndApplyHeader(report, 0, new MessageHeaderDecoder());
+        FixWriter message = TraderReport.begin(read, new FixWriter("A", "B"), 1, 0);
+        TraderReport.write(read, new ExecutionReport.Notation("BTC-USD", 2, 8, 6), message);
         return message.finish()
                 .getStringWithoutLengthAscii(message.offset(), message.length())
                 .replace('\1', '|');
