@@ -41,8 +41,10 @@ class DifferentialTest {
     private static final Set<Case> OF_VERSION_FIVE =
             EnumSet.range(Case.LOGON_WITHOUT_ACCESS, Case.REJECTED_RECORD_IS_READ);
 
-    private static final Set<Case> OF_VERSION_SIX =
-            EnumSet.complementOf(EnumSet.range(Case.values()[0], Case.REJECTED_RECORD_IS_READ));
+    private static final Set<Case> OF_VERSION_SIX = EnumSet.range(
+            Case.values()[Case.REJECTED_RECORD_IS_READ.ordinal() + 1], Case.ATTACHED_STOP_OUTLIVES_ITS_PARTNER);
+    private static final Set<Case> OF_VERSION_SEVEN =
+            EnumSet.complementOf(EnumSet.range(Case.values()[0], Case.ATTACHED_STOP_OUTLIVES_ITS_PARTNER));
 
     private static final Set<Enum<?>> OUTCOMES_OF_VERSION_SIX = Set.of(
             RejectReason.TooManyFirms,
@@ -89,7 +91,8 @@ class DifferentialTest {
                                     && value != RejectReason.AccessUnconfirmed
                                     && value != RejectReason.ClocksInDoubt
                                     && !OF_VERSION_FIVE.contains(value)
-                                    && !OF_VERSION_SIX.contains(value)))
+                                    && !OF_VERSION_SIX.contains(value)
+                                    && !OF_VERSION_SEVEN.contains(value)))
                     .as("what the generator never reached")
                     .isEmpty();
         }
@@ -120,7 +123,8 @@ class DifferentialTest {
     void theyAlsoDoUnderVersionSeven() {
         duel(SequenceGenerator.VERSION_SEVEN, EnumSet.allOf(Feature.class));
 
-        assertThat(reached.keySet()).containsAll(OUTCOMES_OF_VERSION_SIX);
+        OF_VERSION_SEVEN.forEach(value -> System.out.printf("%,13d %s%n", reached.getOrDefault(value, 0L), value));
+        assertThat(reached.keySet()).containsAll(OF_VERSION_SEVEN).containsAll(OUTCOMES_OF_VERSION_SIX);
     }
 
     /** Of all the seeds that fail, it reports the one that does so soonest. */

@@ -66,6 +66,23 @@ final class Brackets {
         }
     }
 
+    /** Some stops, and then one that brings them to the position. */
+    void severalToAPosition() {
+        Trader trader = dice.pick(world.traders);
+        Market market = perpetual();
+        Side side = trader.owner().sizeByInstrument.get(market.id) > 0 ? Side.Sell : Side.Buy;
+        int stops = dice.oneOf(1, 1, 1, 2, 4);
+        for (int count = 0; count < stops; count++) {
+            send(trader, stop(market, dice.oneIn(30) ? dice.side() : side).attachTo(attachment(Attachment.Order)));
+        }
+        send(
+                trader,
+                (dice.oneIn(4) ? trailing(market, side) : stop(market, side))
+                        .attachTo(Attachment.Position)
+                        .attachedStops((short) (dice.spoil(stops) & 0xFF))
+                        .pairedWith(dice.oneIn(3) ? -1 : 0));
+    }
+
     void trail() {
         Trader trader = dice.pick(world.traders);
         send(trader, trailing(perpetual(), dice.side()).reduceOnly(dice.flag(dice.oneIn(2))));

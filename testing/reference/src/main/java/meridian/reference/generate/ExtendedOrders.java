@@ -3,6 +3,7 @@ package meridian.reference.generate;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.MassCancelEncoder;
@@ -231,7 +232,24 @@ final class ExtendedOrders {
     }
 
     private byte[] tag(int number) {
-        String text = dice.spoils() ? dice.pick(ODD_TAGS) : (number % 7 == 0 ? "~".repeat(30) : "!") + number;
+        String usual = world.newestVersion() >= 7 && number % 3 == 0
+                ? dated(number)
+                : (number % 7 == 0 ? "~".repeat(30) : "!") + number;
+        String text = dice.spoils() ? dice.pick(ODD_TAGS) : usual;
         return Arrays.copyOf(text.getBytes(StandardCharsets.ISO_8859_1), ExtendedOrderEncoder.tagLength());
+    }
+
+    /** A UUID, and mostly one of version 7. Its date is too early to count, or within some minutes of the tape's beginning. */
+    private static String dated(int number) {
+        long date =
+                number % 11 == 0 ? 1_767_225_600_000L - number % 2 : 1_800_000_000_000L + (number % 101 - 20) * 9_000L;
+        String text = "%08x-%04x-%d000-%x000-%012x"
+                .formatted(
+                        date >> 16,
+                        date & 0xFFFF,
+                        number % 13 == 0 ? 4 : 7,
+                        number % 17 == 0 ? 12 : 8 + number % 4,
+                        number);
+        return number % 2 == 0 ? text : text.toUpperCase(Locale.ROOT);
     }
 }

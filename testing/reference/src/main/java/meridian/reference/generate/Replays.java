@@ -1,8 +1,13 @@
 package meridian.reference.generate;
 
+import meridian.protocol.sbe.Attachment;
+import meridian.protocol.sbe.CancelAccountOrderEncoder;
+import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.FixRequestEncoder;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.OnceEncoder;
+import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
+import meridian.protocol.sbe.SetLeverageEncoder;
 import meridian.protocol.sbe.ShedEncoder;
 import meridian.reference.generate.World.Trader;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -34,6 +39,30 @@ final class Replays {
             default -> orders.compose(trader, dice.favourite(world.markets));
         };
         send(trader, tape.carry(cargo, new OnceEncoder()));
+    }
+
+    /** Few terms, so that they meet again, made in any order. */
+    void withTerms() {
+        Trader trader = dice.favourite(world.traders);
+        short instrumentId = (short) dice.favourite(world.markets).id;
+        MessageEncoderFlyweight cargo = switch (dice.between(0, 3)) {
+            case 0 -> tape.start(new CancelAccountOrderEncoder()).instrumentId(instrumentId);
+            case 1 ->
+                tape.start(new SetLeverageEncoder()).instrumentId(instrumentId).leverage(dice.oneOf(99, 500));
+            case 2 ->
+                tape.start(new ReplaceAccountOrderEncoder())
+                        .instrumentId(instrumentId)
+                        .deadline(dice.between(0, 1));
+            default ->
+                tape.start(new ExtendedOrderEncoder())
+                        .instrumentId(instrumentId)
+                        .deadline(dice.between(0, 1))
+                        .attachTo(dice.oneIn(4) ? Attachment.Order : Attachment.Position);
+        };
+        made++;
+        tape.request(
+                trader.sessionId(),
+                tape.carry(cargo, new OnceEncoder()).nonce(made).madeAt(made / 2 + dice.between(-20, 20)));
     }
 
     /** A tiny heap remembers few. */

@@ -198,6 +198,10 @@ public final class SequenceGenerator implements OutputHandler {
             weigh(Feature.TAGS, 300, copies::any);
             weigh(Feature.TAGS, 1, copies::overflowTheMemory);
             weigh(Feature.FIX, 1, unspoiled(1, copies::finaliseAmidFixOrders));
+            if (world.newestVersion() >= 7) {
+                weigh(Feature.STOPS, 150, brackets::severalToAPosition);
+                weigh(Feature.TAGS, 150, replays::withTerms);
+            }
         }
         Staff staff = new Staff(dice, world, tape, operators);
         weigh(Feature.ROLES, 8, () -> staff.delegate(() -> dice.pick(actions).run()));

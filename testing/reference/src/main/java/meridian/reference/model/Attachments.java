@@ -50,13 +50,16 @@ final class Attachments {
         if (request.attachTo() == Attachment.Position) {
             require(order.position.opposite(order.side) > 0, RejectReason.WouldNotReduce, 0, order.open);
             order.attachment = Stage.ARMED;
-            more = 1;
+            order.claimsForPosition = request.attachedStops() > 0;
+            if (order.claimsForPosition) {
+                checkClaimForPosition(order, request.attachedStops());
+            }
+            more = 1 + request.attachedStops();
         } else if (request.attachTo() == Attachment.Order) {
             requireAtMost(unclaimed.size() + 1, 4, RejectReason.TooManyStops);
             order.attachment = Stage.UNCLAIMED;
         } else if (request.attachedStops() > 0) {
-            venue.check(
-                    unclaimed.size() == request.attachedStops(), RejectReason.UnknownOrder, Case.PARENT_LACKS_A_STOP);
+            checkCount(unclaimed, request.attachedStops());
             long price = entry(order, order.price, order.trigger);
             for (Order stop : unclaimed) {
                 require(stop.instrument == order.instrument && stop.side != order.side, RejectReason.InvalidField);
@@ -69,6 +72,23 @@ final class Attachments {
             requireAtMost(order.position.attached.size() + more, 40, RejectReason.TooManyStops);
         }
         venue.memory.checkExtra(mostRows(rows + rowsOf(order)));
+    }
+
+    private void checkCount(List<Order> unclaimed, int claimed) {
+        venue.check(unclaimed.size() == claimed, RejectReason.UnknownOrder, Case.PARENT_LACKS_A_STOP);
+    }
+
+    private void checkClaimForPosition(Order order, int claimed) {
+        checkCount(order.session.unclaimed, claimed);
+        int place = 0;
+        for (Order stop : order.session.unclaimed) {
+            place++;
+            require(stop.instrument == order.instrument && stop.side == order.side, RejectReason.InvalidField);
+            if (stop.queue.reaches(stop.queue.extreme(), stop.trigger)) {
+                venue.count(Case.CLAIMED_STOP_WOULD_TRIGGER);
+                throw new Rejection(RejectReason.WouldTrigger, place, stop.queue.extreme(), stop.trigger);
+            }
+        }
     }
 
     /** For any order, with the price and trigger that it would have. */
@@ -101,6 +121,15 @@ final class Attachments {
             for (Order stop : order.session.unclaimed) {
                 stop.parent = order;
                 stop.attachment = Stage.DORMANT;
+                order.position.attached.add(stop);
+            }
+            order.session.unclaimed.clear();
+        } else if (order.claimsForPosition) {
+            venue.count(Case.STOPS_CLAIMED_FOR_A_POSITION);
+            for (Order stop : order.session.unclaimed) {
+                stop.instrument.waiting.remove(stop);
+                stop.attachment = Stage.ARMED;
+                stop.instrument.waiting.add(stop);
                 order.position.attached.add(stop);
             }
             order.session.unclaimed.clear();

@@ -384,7 +384,11 @@ public final class Exchange implements RecordHandler {
                             ? Math.min(Math.max(0, started.missedNanos()), 1L << 60)
                             : 0);
             if (venue.finalVersion >= 6) {
-                if (started.cause() == TimelineCause.Restored || started.cause() == TimelineCause.RecordsGivenUp) {
+                boolean promotionCounts = started.cause() == TimelineCause.Promoted && venue.version >= 7;
+                venue.countIf(promotionCounts, Case.PROMOTION_LEAVES_ACCESS_UNCONFIRMED);
+                if (started.cause() == TimelineCause.Restored
+                        || started.cause() == TimelineCause.RecordsGivenUp
+                        || promotionCounts) {
                     holds.afterALoss();
                 }
                 if (says && started.unmeasured() == Flag.Yes) {

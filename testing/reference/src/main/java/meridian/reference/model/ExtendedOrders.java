@@ -136,10 +136,11 @@ final class ExtendedOrders {
                 && request.orderType() == OrderType.Market
                 && request.triggerSource() == TriggerSource.Mark
                 && request.attachTo() != Attachment.Order;
+        boolean mayClaim = !reduceOnly || (venue.version >= 7 && request.attachTo() == Attachment.Position);
         return (!trails || mayTrail)
                 && Numbers.isKnown(request.attachTo())
                 && (request.attachTo() == Attachment.None || (reduceOnly && request.triggerKind() != TriggerKind.None))
-                && (request.attachedStops() == 0 || (request.attachedStops() <= 4 && book.perpetual && !reduceOnly));
+                && (request.attachedStops() == 0 || (request.attachedStops() <= 4 && book.perpetual && mayClaim));
     }
 
     private static boolean hasValidTrigger(ExtendedOrderDecoder request) {

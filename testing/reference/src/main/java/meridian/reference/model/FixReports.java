@@ -9,7 +9,6 @@ import meridian.protocol.sbe.FixOrderReportEncoder;
 import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MessageHeaderEncoder;
-import meridian.protocol.sbe.RejectReason;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Section 17: the report that goes with a response, for a session that speaks FIX. */
@@ -28,17 +27,18 @@ final class FixReports {
         report(order.session, order, type, outcome, report -> {});
     }
 
-    void rejected(Session session, RejectReason reason) {
+    void rejected(Session session, Rejection rejection) {
         FixMessage message = venue.fixMessage;
         if (message != null) {
             boolean repeat = message.copiesAnOrder() && message.fields().resent() == Flag.Yes;
             venue.countIf(repeat, Case.FIX_RESENT);
+            FixExecType refused = rejection.undecided ? FixExecType.Undecided : FixExecType.Refused;
             report(
                     session,
                     message.subject(),
-                    repeat ? FixExecType.Status : FixExecType.Refused,
+                    repeat ? FixExecType.Status : refused,
                     true,
-                    report -> report.refusal(Objects.requireNonNullElse(message.flaw(), reason)));
+                    report -> report.refusal(Objects.requireNonNullElse(message.flaw(), rejection.reason)));
         }
     }
 
@@ -77,7 +77,7 @@ final class FixReports {
         if (outcome && venue.fixMessage != null) {
             repeat(venue.fixMessage.fields(), report);
             if (venue.fixMessage.repeated() != null) {
-                report.faultyTag(venue.fixMessage.repeated().faultyTag()).count(1);
+                report.faultyTag(venue.fixMessage.repeated().faultyTag).count(1);
             }
         }
         session.sinceLastReport = 0;

@@ -50,6 +50,9 @@ final class Order {
     /** Null unless it is an attached stop, or a parent. */
     Attachments.Stage attachment;
 
+    /** Whether it brings its session's unclaimed stops to the position. */
+    boolean claimsForPosition;
+
     Order parent;
     Order partner;
     String tag;

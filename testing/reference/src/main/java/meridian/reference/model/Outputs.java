@@ -100,7 +100,7 @@ final class Outputs {
                         .allowed(rejection.allowed)
                         .actual(rejection.actual)
                         .finalForTag(rejection.finalForTag ? Flag.Yes : Flag.No));
-        fix.rejected(session, rejection.reason);
+        fix.rejected(session, rejection);
     }
 
     void done(Session session) {

@@ -10,6 +10,9 @@ final class Rejection extends RuntimeException {
     final long actual;
     boolean finalForTag;
 
+    /** Whether it has taken a tag, but may be forgotten early. */
+    boolean undecided;
+
     Rejection(RejectReason reason, long detail) {
         this(reason, detail, 0, 0);
     }
@@ -27,6 +30,12 @@ final class Rejection extends RuntimeException {
         Rejection kept = new Rejection(reason, detail == 1 ? 1 : 0, allowed, actual);
         kept.finalForTag = true;
         return kept;
+    }
+
+    Rejection asUndecided() {
+        Rejection given = new Rejection(reason, detail, allowed, actual);
+        given.undecided = true;
+        return given;
     }
 
     static void require(boolean condition, RejectReason otherwise) {

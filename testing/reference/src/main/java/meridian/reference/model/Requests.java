@@ -81,8 +81,10 @@ final class Requests {
         try {
             checkAndPerform(session, payload, replay);
         } catch (Rejection rejection) {
+            nonces.afterRequest(true);
             throw firstOutcomes.outcome(session, rejection);
         }
+        nonces.afterRequest(false);
         fix.onCarriedOut(session);
     }
 

@@ -6,11 +6,13 @@ import static meridian.reference.model.Rejection.require;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -45,7 +47,22 @@ final class Tags {
     private record Ended(Account account, int sessionId, String tag, long dueNanos) {}
 
     /** A rejection that has taken a tag. */
-    record Refusal(Rejection rejection, int faultyTag) {}
+    static final class Refusal {
+        final Rejection rejection;
+        final int faultyTag;
+
+        /** Its entries that are not yet forgotten. */
+        private final Set<TagPages.Kind> entries = EnumSet.noneOf(TagPages.Kind.class);
+
+        Refusal(Rejection rejection, int faultyTag) {
+            this.rejection = rejection;
+            this.faultyTag = faultyTag;
+        }
+
+        boolean isOnlyUnplaced() {
+            return entries.equals(Set.of(TagPages.Kind.UNPLACED));
+        }
+    }
 
     Tags(Venue venue) {
         this.venue = venue;
@@ -100,11 +117,18 @@ final class Tags {
         }
     }
 
-    void refuse(Session session, String text, Refusal refusal) {
+    /** Writes an entry for the rejection. */
+    void refuse(Session session, String text, Refusal refusal, boolean hasPlace) {
         Map<String, Refusal> own = refusals.computeIfAbsent(session.account, first -> new HashMap<>());
         own.put(text, refusal);
-        TagPages.Kind kind = pages.hasPlace(session.account, false) ? TagPages.Kind.UNTRADED : TagPages.Kind.UNPLACED;
-        pages.write(session, kind, 4, () -> own.remove(text));
+        TagPages.Kind kind = hasPlace ? TagPages.Kind.UNTRADED : TagPages.Kind.UNPLACED;
+        refusal.entries.add(kind);
+        pages.write(session, kind, 4, () -> {
+            refusal.entries.remove(kind);
+            if (refusal.entries.isEmpty()) {
+                own.remove(text);
+            }
+        });
     }
 
     /** @param mayLast whether the order has a trigger, or is GoodTillCancel or PostOnly */
