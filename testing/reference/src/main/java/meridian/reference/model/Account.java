@@ -12,6 +12,7 @@ import meridian.protocol.sbe.Side;
 final class Account {
     final int id;
     final int clearingSessionId;
+    final Venue venue;
 
     final Positions perpetuals;
     final Pool cross = new Pool(this, null);
@@ -42,6 +43,7 @@ final class Account {
     boolean hasChosen;
     boolean usuallyIsolates;
     long dueNanos;
+    long sparedUntilNanos;
     /** The tenth of a second in which its orders were last cancelled as many, and how many were. */
     long cancelsTenth;
 
@@ -52,6 +54,9 @@ final class Account {
         long holds;
         /** The margins of the isolated pools. */
         long isolated;
+
+        /** Paid for it in busts, and not yet repaid. */
+        long forgiven;
 
         boolean countedAsHolding;
 
@@ -64,6 +69,7 @@ final class Account {
         perpetuals = new Positions(this, venue.priceLog);
         leverages = venue.leverages;
         this.memory = venue.memory;
+        this.venue = venue;
         this.id = id;
         this.clearingSessionId = clearingSessionId;
         this.maxOpenOrders = maxOpenOrders;
@@ -187,5 +193,15 @@ final class Account {
     long free(int assetId) {
         long unheld = funds(assetId).unheld();
         return assetId == Numbers.MARGIN_ASSET ? Math.min(unheld, equity() - initial()) : unheld;
+    }
+
+    /** As if no leverage had been chosen. */
+    long freeAtListedRates(int assetId) {
+        long unheld = funds(assetId).unheld();
+        return assetId == Numbers.MARGIN_ASSET ? Math.min(unheld, equity() - cross.listed()) : unheld;
+    }
+
+    boolean isSpared() {
+        return venue.nowNanos < sparedUntilNanos;
     }
 }

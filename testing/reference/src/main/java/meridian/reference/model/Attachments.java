@@ -12,8 +12,10 @@ import java.util.function.Consumer;
 import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
+import meridian.protocol.sbe.TriggerSource;
 
 /** Section 12, "Attached stops". */
 final class Attachments {
@@ -24,6 +26,8 @@ final class Attachments {
         ARMED,
         PARENT,
         OPENED_PARENT,
+        /** A parent one of whose stops the venue has taken away. */
+        BEREFT_PARENT,
         ENDED
     }
 
@@ -60,10 +64,9 @@ final class Attachments {
             order.attachment = Stage.UNCLAIMED;
         } else if (request.attachedStops() > 0) {
             checkCount(unclaimed, request.attachedStops());
-            long price = entry(order, order.price, order.trigger);
             for (Order stop : unclaimed) {
                 require(stop.instrument == order.instrument && stop.side != order.side, RejectReason.InvalidField);
-                requireShortOf(price, stop, stop.trigger);
+                checkParentAgainst(order, order.price, order.trigger, stop);
             }
             order.attachment = Stage.PARENT;
             more = unclaimed.size() + 1;
@@ -84,23 +87,46 @@ final class Attachments {
         for (Order stop : order.session.unclaimed) {
             place++;
             require(stop.instrument == order.instrument && stop.side == order.side, RejectReason.InvalidField);
-            if (stop.queue.reaches(stop.queue.extreme(), stop.trigger)) {
+            if (stop.queue.reaches(stop.queue.forNewStops(), stop.trigger)) {
                 venue.count(Case.CLAIMED_STOP_WOULD_TRIGGER);
-                throw new Rejection(RejectReason.WouldTrigger, place, stop.queue.extreme(), stop.trigger);
+                throw new Rejection(RejectReason.WouldTrigger, place, stop.queue.forNewStops(), stop.trigger);
             }
         }
     }
 
-    /** For any order, with the price and trigger that it would have. */
-    void checkReplace(Order order, long price, long trigger) {
+    /** For any order, with the price, total and trigger that it would have. */
+    void checkReplace(Order order, long price, long total, long trigger) {
         if (order.attachment == Stage.DORMANT) {
             requireShortOf(entry(order.parent, order.parent.price, order.parent.trigger), order, trigger);
-        } else if (order.attachment == Stage.PARENT) {
-            order.position.attached.stream()
-                    .filter(stop -> stop.parent == order)
-                    .sorted(Order.BY_ID)
-                    .forEach(stop -> requireShortOf(entry(order, price, trigger), stop, stop.trigger));
         }
+        List<Order> stops = order.position.attached.stream()
+                .filter(stop -> stop.parent == order)
+                .sorted(Order.BY_ID)
+                .toList();
+        if (venue.version >= 7 && total > order.filled + order.open) {
+            for (Order stop : stops) {
+                venue.countIf(!stop.whole && stop.open < total, Case.PARENT_WOULD_OUTGROW_ITS_STOP);
+                require(stop.whole || stop.open >= total, RejectReason.InvalidQuantity, stop.open, total);
+            }
+        }
+        if (order.attachment == Stage.PARENT) {
+            stops.forEach(stop -> checkParentAgainst(order, price, trigger, stop));
+        }
+    }
+
+    private void checkParentAgainst(Order parent, long price, long trigger, Order stop) {
+        Instrument book = parent.instrument;
+        Order best = book.side(Numbers.opposite(parent.side)).best();
+        boolean crosses = best != null && (parent.buys() ? price >= best.price : price <= best.price);
+        boolean takes = !parent.waits() && book.status == InstrumentStatus.Open && (parent.atMarket || crosses);
+        if (venue.version < 7 || !takes) {
+            requireShortOf(entry(parent, price, trigger), stop, stop.trigger);
+            return;
+        }
+        venue.count(Case.PARENT_THAT_TAKES);
+        requireShortOf(price, stop, stop.trigger);
+        requireShortOf(
+                stop.queue.source == TriggerSource.Mark || best == null ? book.mark() : best.price, stop, stop.trigger);
     }
 
     private static long entry(Order parent, long price, long trigger) {
@@ -158,10 +184,31 @@ final class Attachments {
         if (stop.attachment == Stage.ARMED) {
             venue.count(Case.ATTACHED_STOP_RELEASED);
             remove(stop);
-            if (stop.parent != null && stop.parent.open > 0) {
-                venue.count(Case.PARENT_CANCELLED_BY_ITS_STOP);
-                cancel.accept(stop.parent, CancelReason.PairedOrder);
-            }
+            cancelParentOf(stop);
+        }
+    }
+
+    void cancelParentOf(Order stop) {
+        if (stop.parent != null && stop.parent.open > 0) {
+            venue.count(Case.PARENT_CANCELLED_BY_ITS_STOP);
+            cancel.accept(stop.parent, CancelReason.PairedOrder);
+        }
+    }
+
+    /** For a stop that is unfinished. */
+    void attachAgain(Order stop) {
+        stop.attachment = Stage.ARMED;
+        stop.position.attached.add(stop);
+        rows++;
+    }
+
+    /** For any order that is about to be cancelled, other than as requested. */
+    void onTakenAway(Order stop) {
+        Order parent = stop.parent;
+        boolean protects =
+                stop.attachment == Stage.DORMANT || stop.attachment == Stage.DUE || stop.attachment == Stage.ARMED;
+        if (venue.version >= 7 && protects && parent != null && parent.open > 0 && parent.attachment != Stage.ENDED) {
+            parent.attachment = Stage.BEREFT_PARENT;
         }
     }
 
@@ -183,6 +230,7 @@ final class Attachments {
                 each.attachment = each == order ? Stage.OPENED_PARENT : Stage.DUE;
             } else if (each.attachment != Stage.DORMANT
                     && each.attachment != Stage.PARENT
+                    && each.attachment != Stage.BEREFT_PARENT
                     && position.opposite(closing) == 0) {
                 each.attachment = Stage.ENDED;
             }
@@ -200,6 +248,9 @@ final class Attachments {
                 if (order.attachment == Stage.ENDED) {
                     venue.count(order.reduceOnly ? Case.STOP_ENDS_WITH_POSITION : Case.PARENT_ENDS_WITH_POSITION);
                     cancel.accept(order, CancelReason.PositionClosed);
+                } else if (order.attachment == Stage.BEREFT_PARENT) {
+                    venue.count(Case.PARENT_LOSES_ITS_STOP);
+                    cancel.accept(order, CancelReason.PairedOrder);
                 } else if (order.attachment == Stage.DORMANT && order.parent.open == 0) {
                     venue.count(Case.STOP_ENDS_WITH_PARENT);
                     cancel.accept(order, CancelReason.ParentEnded);

@@ -2,6 +2,7 @@ package meridian.reference.model;
 
 import java.util.List;
 import java.util.stream.Stream;
+import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.InstrumentStatus;
 
 /** Section 16: one search for an auction's price, an order at a time. */
@@ -70,6 +71,11 @@ final class AuctionCount {
             if (next != null && next.voidReason(venue) != null) {
                 venue.count(Case.VOID_IN_COUNT);
                 cancelling.cancel(next, next.voidReason(venue));
+                return 1;
+            }
+            if (next != null && next.couldPassLimit()) {
+                venue.count(Case.BEYOND_LIMIT_IN_COUNT);
+                cancelling.cancel(next, CancelReason.ReduceOnly);
                 return 1;
             }
         }

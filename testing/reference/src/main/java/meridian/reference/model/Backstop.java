@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import meridian.protocol.sbe.ChangeCause;
+import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SetBackstopDecoder;
 import meridian.protocol.sbe.SetFundCapDecoder;
@@ -62,6 +63,10 @@ final class Backstop {
         ofFund = request.fundCap() == 0 && isEmpty(account) ? null : account;
     }
 
+    boolean isTheFunds(Account account) {
+        return account == ofFund;
+    }
+
     void requireNotTheFunds(Account payer) {
         venue.check(payer == null || payer != ofFund, RejectReason.NotPermitted, Case.FUNDS_ACCOUNT_CANNOT_PAY);
     }
@@ -70,6 +75,8 @@ final class Backstop {
     List<Account> takers(Instrument book) {
         if (!book.indexIsTrusted(venue.nowNanos)
                 || !book.feeds.haveQuorum(venue.nowNanos)
+                || book.hasTooFewFeeds
+                || book.status == InstrumentStatus.Delisted
                 || !venue.riskIsCurrent()
                 || !venue.disks.areAmple()) {
             return List.of();
@@ -111,6 +118,13 @@ final class Backstop {
                 || (position.limit >= 0 && reach > position.limit)
                 || book.up(book.mark(), reach) > maxNotionals.getOrDefault(taker, Long.MAX_VALUE)) {
             return false;
+        }
+        if (venue.version >= 7 && taker == ofFund) {
+            long elsewhere = taker.cross.sum(other ->
+                    other == position ? 0 : other.instrument.up(other.instrument.mark(), Math.abs(other.size)));
+            if (taker.equity() - book.slack() < book.up(book.mark(), reach) + elsewhere) {
+                return false;
+            }
         }
         long more = position.initialMargin(Math.max(reach, position.exposure())) - position.initialMargin();
         return taker.equity() - book.slack() >= taker.initial() + more;

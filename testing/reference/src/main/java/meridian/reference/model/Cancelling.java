@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.Side;
@@ -36,10 +37,10 @@ final class Cancelling {
             int instrumentId,
             CancelReason reason,
             long begunBy,
-            Pool onlyOf) {
+            Predicate<Order> wanted) {
 
         Job(List<Session> sessions, boolean wholeAccount, int instrumentId, CancelReason reason, long begunBy) {
-            this(sessions, wholeAccount, instrumentId, reason, begunBy, null);
+            this(sessions, wholeAccount, instrumentId, reason, begunBy, order -> true);
         }
 
         Account account() {
@@ -51,8 +52,7 @@ final class Cancelling {
         }
 
         Stream<Order> ordersOf(Session session) {
-            return session.ordersOn(instrumentId)
-                    .filter(order -> order.record() < begunBy && (onlyOf == null || order.pool() == onlyOf));
+            return session.ordersOn(instrumentId).filter(order -> order.record() < begunBy && wanted.test(order));
         }
     }
 
@@ -73,6 +73,7 @@ final class Cancelling {
     }
 
     void cancel(Order order, CancelReason reason) {
+        venue.attachments.onTakenAway(order);
         end(order);
         outputs.cancelled(order, reason, false);
     }
@@ -230,16 +231,38 @@ final class Cancelling {
     /** Returns whether none of its orders remains. No job is queued for the rest. */
     boolean liquidate(Pool pool) {
         mostInRecord = cancelledInRecord + MAX_PER_RECORD;
-        return workOn(liquidationOf(pool));
+        if (venue.version < 7) {
+            return workOn(liquidationOf(pool, order -> true));
+        }
+        if (!workOn(liquidationOf(pool, order -> !order.reduceOnly))) {
+            return false;
+        }
+        venue.leverages.giveBackEarly(pool);
+        Job reduceOnly = liquidationOf(pool, order -> !order.waits());
+        if (pool.isHealthy()) {
+            venue.countIf(reduceOnly.orders().findAny().isPresent(), Case.LIQUIDATION_KEEPS_REDUCE_ONLY);
+            return true;
+        }
+        boolean noneRemains = workOn(reduceOnly);
+        if (noneRemains) {
+            venue.leverages.giveBackEarly(pool);
+        }
+        return noneRemains;
     }
 
     /** Whether the pool has orders, and all of them are on frozen books. */
     boolean hasOnlyFrozenOrders(Pool pool) {
-        return isHeld(liquidationOf(pool));
+        return isHeld(liquidationOf(pool, order -> venue.version < 7 || !order.reduceOnly || !order.waits()));
     }
 
-    private Job liquidationOf(Pool pool) {
-        return new Job(pool.account.sessions, true, ALL_INSTRUMENTS, CancelReason.Liquidation, venue.sequence, pool);
+    private Job liquidationOf(Pool pool, Predicate<Order> kind) {
+        return new Job(
+                pool.account.sessions,
+                true,
+                ALL_INSTRUMENTS,
+                CancelReason.Liquidation,
+                venue.sequence,
+                kind.and(order -> order.pool() == pool));
     }
 
     void onTick() {

@@ -24,8 +24,20 @@ final class Corrections {
     private final Settlement settlement;
     private final Cancelling cancelling;
 
-    /** @param topUp from the cross pool */
-    private record Payment(Account account, int assetId, long amount, long topUp) {}
+    /**
+     * @param topUp from the cross pool
+     * @param most what a bust may pay
+     */
+    private record Payment(Account account, int assetId, Gathering gathering, long topUp, long most) {
+        long amount() {
+            return gathering.stillLacking();
+        }
+
+        /** All that an isolated pool gets. */
+        long aid() {
+            return topUp + gathering.gathered() + amount();
+        }
+    }
 
     Corrections(Venue venue, Outputs outputs, Transfers transfers, Settlement settlement, Cancelling cancelling) {
         this.venue = venue;
@@ -48,13 +60,14 @@ final class Corrections {
         Account account = venue.account(deposit.accountId());
         Asset asset = venue.asset(deposit.assetId());
         require(asset.id != MARGIN_ASSET || !account.isUnpriced(venue), RejectReason.StaleIndex);
-        Payment loss = unlessFree(account, asset.id, deposit.amount());
+        Payment loss = unlessFree(account, asset.id, deposit.amount(), null);
         requireBearable(List.of(loss), asset.id, 0);
 
-        venue.count(loss.amount > 0 ? Case.REVERSAL_AT_A_LOSS : Case.DEPOSIT_REVERSED);
-        asset.fees -= loss.amount;
-        venue.credit(account, asset.id, loss.amount);
-        outputs.balanceChanged(account, asset.id, ChangeCause.ReversalLoss, loss.amount, reference.number());
+        venue.count(loss.amount() > 0 ? Case.REVERSAL_AT_A_LOSS : Case.DEPOSIT_REVERSED);
+        loss.gathering.move(outputs);
+        asset.fees -= loss.amount();
+        venue.credit(account, asset.id, loss.amount());
+        outputs.balanceChanged(account, asset.id, ChangeCause.ReversalLoss, loss.amount(), reference.number());
         asset.supply -= deposit.amount();
         venue.credit(account, asset.id, -deposit.amount());
         outputs.balanceChanged(account, asset.id, ChangeCause.DepositReversal, -deposit.amount(), reference.number());
@@ -77,18 +90,41 @@ final class Corrections {
         List<Payment> payments = book.perpetual
                 ? onAPerpetual(trade, buyer.position(book), seller.position(book), buyer, seller)
                 : List.of(
-                        unlessFree(buyer, book.base.id, book.baseAtoms(trade.quantity())),
-                        unlessFree(seller, book.quote.id, trade.notional() - trade.sellerFee()));
+                        unlessFree(buyer, book.base.id, book.baseAtoms(trade.quantity()), seller),
+                        unlessFree(seller, book.quote.id, trade.notional() - trade.sellerFee(), buyer));
+        for (Payment payment : payments) {
+            if (payment.amount() > payment.most) {
+                venue.count(Case.BUST_WOULD_PAY_MARGIN);
+                throw new Rejection(
+                        RejectReason.InsufficientMargin, payment.account.id, payment.most, payment.amount());
+            }
+        }
         requireBearable(payments, book.quote.id, trade.buyerFee() + trade.sellerFee());
 
-        boolean loses = payments.stream().anyMatch(payment -> payment.amount > 0);
+        boolean loses = payments.stream().anyMatch(payment -> payment.amount() > 0);
         venue.count(book.perpetual ? Case.PERPETUAL_BUST : Case.SPOT_BUST);
         venue.countIf(loses, book.perpetual ? Case.PERPETUAL_BUST_AT_A_LOSS : Case.SPOT_BUST_AT_A_LOSS);
         payments.forEach(payment -> pay(payment, book, trade.executionId()));
         long id = venue.imposedOrderId(false);
         Settlement.Execution execution = settlement.execution(trade.price(), trade.quantity(), trade.notional());
-        undo(new Order(id, buyer, book, Side.Sell, trade.price(), trade.quantity()), execution, trade.buyerFee());
-        undo(new Order(id, seller, book, Side.Buy, trade.price(), trade.quantity()), execution, trade.sellerFee());
+        undo(
+                new Order(id, buyer, book, Side.Sell, trade.price(), trade.quantity()),
+                execution,
+                trade.buyerFee(),
+                payments.get(0));
+        undo(
+                new Order(id, seller, book, Side.Buy, trade.price(), trade.quantity()),
+                execution,
+                trade.sellerFee(),
+                payments.get(1));
+        if (venue.version >= 7) {
+            for (Account party : List.of(buyer, seller)) {
+                venue.leverages.giveBackEarly(party.poolOf(book));
+                for (Asset asset : book.perpetual ? List.of(book.quote) : List.of(book.base, book.quote)) {
+                    repay(party, asset, trade.executionId());
+                }
+            }
+        }
         transfers.rememberCorrection(number, trade.sbeTemplateId());
     }
 
@@ -122,9 +158,75 @@ final class Corrections {
                 - Math.max(0, sold.size);
         Instrument book = bought.instrument;
         require(moreLong <= 0 || book.openInterest + moreLong <= book.maxOpenInterest, RejectReason.OpenInterestLimit);
+        if (venue.version >= 7) {
+            Payment ofBuyer = forLack(buyer, bought, -quantity, trade.notional() + trade.buyerFee(), seller, null);
+            return List.of(
+                    ofBuyer,
+                    forLack(seller, sold, quantity, trade.sellerFee() - trade.notional(), buyer, ofBuyer.gathering));
+        }
         return List.of(
                 forMargin(buyer, bought, -quantity, trade.notional() + trade.buyerFee()),
                 forMargin(seller, sold, quantity, trade.sellerFee() - trade.notional()));
+    }
+
+    /** From version 7. */
+    private Payment forLack(
+            Account account, Position position, long change, long money, Account otherSide, Gathering earlier) {
+        Instrument book = position.instrument;
+        long size = position.size + change;
+        if (Long.signum(size) == Long.signum(change)) {
+            long reach = Math.abs(size) + position.open(change > 0 ? Side.Buy : Side.Sell);
+            require(
+                    reach <= book.maxQuantity && (position.limit < 0 || reach <= position.limit),
+                    RejectReason.PositionLimit);
+        }
+        if (position.isIsolated()) {
+            venue.leverages.checkMemory(account, position);
+        }
+        Pool pool = position.pool();
+        long before = pool.exposure(position);
+        long after = position.isIsolated()
+                ? Math.abs(size)
+                : Math.max(position.buys + Math.max(size, 0), position.sells + Math.max(-size, 0));
+        long equity = pool.equity();
+        long gain = book.down(book.mark(), size) - book.down(book.mark(), position.size) + money;
+        long lack = Math.max(
+                lack(equity, gain, 0),
+                Math.max(
+                        lack(
+                                equity - pool.listed(),
+                                gain,
+                                position.listedInitialMargin(after) - position.listedInitialMargin(before)),
+                        lack(
+                                equity - pool.maintenance(),
+                                gain,
+                                position.maintenanceMargin(after) - position.maintenanceMargin(before))));
+        long topUp = 0;
+        if (position.isIsolated()) {
+            long atChosenRate =
+                    lack(equity - pool.initial(), gain, position.initialMargin(after) - position.initialMargin(before));
+            topUp = Numbers.clamp(
+                    account.freeAtListedRates(MARGIN_ASSET), 0, after > before ? Math.max(lack, atChosenRate) : lack);
+        }
+        Gathering gathering = new Gathering(account, MARGIN_ASSET, Math.max(0, lack - topUp), otherSide, earlier);
+        return new Payment(account, MARGIN_ASSET, gathering, topUp, Math.max(0, -gain));
+    }
+
+    /** What keeps a pool that is so far above some margin from ending further below it than it was. */
+    private static long lack(long above, long gain, long moreMargin) {
+        return Math.max(0, Math.min(0, above) - (above + gain - moreMargin));
+    }
+
+    private void repay(Account account, Asset asset, long executionId) {
+        Account.Funds funds = account.funds(asset.id);
+        long amount = Math.min(funds.forgiven, account.freeAtListedRates(asset.id));
+        if (amount > 0) {
+            venue.count(Case.BUST_REPAID);
+            funds.forgiven -= amount;
+            asset.fees += amount;
+            venue.credit(account, asset.id, -amount);
+            outputs.balanceChanged(account, asset.id, ChangeCause.Bust, -amount, executionId);
+        }
     }
 
     private Payment forMargin(Account account, Position position, long change, long money) {
@@ -147,11 +249,18 @@ final class Corrections {
         long maintenance = pool.maintenance() - position.maintenanceMargin() + position.maintenanceMargin(exposure);
         long lack = Math.max(0, Math.max(initial - excused, maintenance) - equity);
         long topUp = position.isIsolated() ? Math.min(lack, account.available()) : 0;
-        return new Payment(account, MARGIN_ASSET, lack - topUp, topUp);
+        return new Payment(
+                account,
+                MARGIN_ASSET,
+                new Gathering(account, MARGIN_ASSET, lack - topUp, null, null),
+                topUp,
+                Long.MAX_VALUE);
     }
 
-    private static Payment unlessFree(Account account, int assetId, long amount) {
-        return new Payment(account, assetId, amount - Numbers.clamp(account.free(assetId), 0, amount), 0);
+    private Payment unlessFree(Account account, int assetId, long amount, Account otherSide) {
+        long free = venue.version >= 7 ? account.freeAtListedRates(assetId) : account.free(assetId);
+        Gathering gathering = new Gathering(account, assetId, amount - Numbers.clamp(free, 0, amount), otherSide, null);
+        return new Payment(account, assetId, gathering, 0, Long.MAX_VALUE);
     }
 
     private long requireNew(String name, int template) {
@@ -167,8 +276,8 @@ final class Corrections {
     private void requireBearable(List<Payment> payments, int feeAssetId, long fees) {
         Map<Integer, Long> costs = new TreeMap<>(Map.of(feeAssetId, fees));
         for (Payment payment : payments) {
-            require(payment.amount == 0 || payment.account.openOrders == 0, RejectReason.OrdersOpen);
-            costs.merge(payment.assetId, payment.amount, Long::sum);
+            payment.gathering.requireNothingHidden();
+            costs.merge(payment.assetId, payment.amount(), Long::sum);
         }
         costs.forEach((assetId, cost) -> {
             if (cost > venue.asset(assetId).fees) {
@@ -180,17 +289,21 @@ final class Corrections {
 
     private void pay(Payment payment, Instrument book, long executionId) {
         Position position = payment.account.position(book);
-        venue.asset(payment.assetId).fees -= payment.amount;
-        venue.credit(payment.account, payment.assetId, payment.amount);
+        payment.gathering.move(outputs);
+        payment.account.funds(payment.assetId).forgiven += venue.version >= 7 ? payment.amount() : 0;
+        venue.asset(payment.assetId).fees -= payment.amount();
+        venue.credit(payment.account, payment.assetId, payment.amount());
         if (position.isIsolated()) {
             venue.countIf(payment.topUp > 0, Case.BUST_TOPS_A_POOL_UP);
             venue.leverages.makeChoice(payment.account, position);
-            venue.leverages.move(position.pool(), payment.amount + payment.topUp);
+            venue.leverages.move(position.pool(), payment.aid());
+            position.pool().own.amount += payment.aid();
         }
-        outputs.balanceChanged(payment.account, payment.assetId, ChangeCause.Bust, payment.amount, executionId);
+        outputs.balanceChanged(payment.account, payment.assetId, ChangeCause.Bust, payment.amount(), executionId);
     }
 
-    private void undo(Order order, Settlement.Execution execution, long fee) {
+    private void undo(Order order, Settlement.Execution execution, long fee, Payment payment) {
+        order.wasAided = payment.aid() > 0;
         settlement.fillForFee(order, Liquidity.Bust, execution, -fee);
         if (order.instrument.perpetual) {
             outputs.positionChanged(order, ChangeCause.Bust);

@@ -12,9 +12,11 @@ final class Delisting {
     private final Venue venue;
     private final Cancelling cancelling;
     private final Settlement settlement;
+    private final Liquidation liquidation;
     private final TreeMap<Integer, Integer> accountsVisitedByInstrument = new TreeMap<>();
 
-    Delisting(Venue venue, Cancelling cancelling, Settlement settlement) {
+    Delisting(Venue venue, Cancelling cancelling, Settlement settlement, Liquidation liquidation) {
+        this.liquidation = liquidation;
         this.venue = venue;
         this.cancelling = cancelling;
         this.settlement = settlement;
@@ -33,10 +35,16 @@ final class Delisting {
         orders.addAll(instrument.asks.first(STEP - orders.size()));
         if (!orders.isEmpty()) {
             cancelling.cancelEach(orders, CancelReason.Delisted);
-        } else if (!instrument.perpetual || settleNextAccounts(instrument) >= venue.highestAccountId) {
+        } else if (!instrument.perpetual
+                || (clear(instrument) && settleNextAccounts(instrument) >= venue.highestAccountId)) {
             accountsVisitedByInstrument.remove(instrument.id);
             instrument.finished = true;
         }
+    }
+
+    /** Returns whether step 3 may go on. */
+    private boolean clear(Instrument instrument) {
+        return venue.version < 7 || accountsVisitedByInstrument.get(instrument.id) > 0 || liquidation.clear(instrument);
     }
 
     /** Returns the last account ID visited. */

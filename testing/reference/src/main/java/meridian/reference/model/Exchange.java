@@ -128,7 +128,7 @@ public final class Exchange implements RecordHandler {
         clearing = new Clearing(venue, outputs);
         governance = new Governance(venue, outputs, cancelling, rollback);
         liquidation = new Liquidation(venue, outputs, cancelling, matching, settlement);
-        delisting = new Delisting(venue, cancelling, settlement);
+        delisting = new Delisting(venue, cancelling, settlement, liquidation);
 
         Markets markets = new Markets(venue, auctions, delisting);
         Transfers transfers = new Transfers(venue, outputs);
@@ -231,7 +231,7 @@ public final class Exchange implements RecordHandler {
                     venue, begins ? payload.read(new TimelineStartedDecoder()).timelineId() : venue.timelineId);
             venue.countIf(venue.isRejected && actedOn, Case.REJECTED_RECORD_IS_READ);
             if (venue.isRejected && !(actedOn && venue.version >= 5)) {
-                passOver(kind, session);
+                passOver(kind, writerId, session);
             } else if (kind == RecordKind.TICK) {
                 if (length == 0) {
                     timers.setMissed(0);
@@ -334,7 +334,13 @@ public final class Exchange implements RecordHandler {
         venue.firstTriggered = null;
     }
 
-    private static void passOver(RecordKind kind, Session session) {
+    private void passOver(RecordKind kind, int writerId, Session session) {
+        boolean ofANode = kind == RecordKind.SERVICE && Numbers.between(writerId, 1, Numbers.MAX_SMALL_ID);
+        if (venue.version >= 7 && kind == RecordKind.TICK) {
+            liquidation.onRejected(-1);
+        } else if (venue.version >= 7 && ofANode && payload.template() == LiquidateDecoder.TEMPLATE_ID) {
+            liquidation.onRejected(payload.read(new LiquidateDecoder()).accountId());
+        }
         if (kind == RecordKind.REQUEST && session != null) {
             session.requests++;
             throw new Rejection(RejectReason.RejectedByOperator, 0);

@@ -87,17 +87,18 @@ final class FollowUp {
             return null;
         }
         Order triggered = book.waiting.nextTriggered();
-        if (triggered != null) {
+        boolean delisted = book.status == InstrumentStatus.Delisted;
+        if (triggered != null && !delisted) {
             return () -> 10 + stops.release(triggered);
         }
-        boolean delisted = book.status == InstrumentStatus.Delisted;
         if (!delisted && !venue.rollingBack) {
             return null;
         }
         return () -> {
             venue.count(delisted ? Case.STOP_DELISTED : Case.STOP_ROLLED_BACK);
             cancelling.cancel(
-                    book.waiting.nextUntriggered(), delisted ? CancelReason.Delisted : CancelReason.RulesChanged);
+                    triggered != null ? triggered : book.waiting.nextUntriggered(),
+                    delisted ? CancelReason.Delisted : CancelReason.RulesChanged);
             return 1;
         };
     }

@@ -184,16 +184,29 @@ final class Governance {
         venue.rollingBack = false;
     }
 
+    private void beginVersionSeven() {
+        venue.instruments
+                .values()
+                .forEach(book -> book.hasTooFewFeeds = book.perpetual && book.feeds.sessionIds.size() < 3);
+        venue.everyAccount.forEach(
+                account -> account.pools().stream().skip(1).forEach(pool -> pool.own.onActivation()));
+        venue.sessions.values().forEach(session -> session.ordersByRef.values().forEach(Order::judgeWhetherWhole));
+    }
+
     private void moveTo(int clusterVersion) {
         if (clusterVersion > NEWEST_VERSION) {
             throw new IllegalStateException("record " + venue.sequence + " needs cluster version " + clusterVersion
                     + ", which the model lacks");
         }
-        if (clusterVersion != venue.version) {
+        if (clusterVersion != venue.version && clusterVersion != 7 && venue.version != 7) {
             venue.versionChangedAt = venue.sequence;
             venue.lines.forget();
         }
+        boolean beginsSeven = clusterVersion == 7 && venue.version < 7;
         venue.version = clusterVersion;
+        if (beginsSeven) {
+            beginVersionSeven();
+        }
         venue.memory.onVersion(clusterVersion);
     }
 

@@ -30,7 +30,7 @@ final class Instrument {
     /** For the funding index, which is in millionths of a price unit. */
     final Multiplier fundingMultiplier;
 
-    final WaitingOrders waiting = new WaitingOrders(this);
+    final WaitingOrders waiting;
     final BookSide bids = new BookSide(Side.Buy);
     final BookSide asks = new BookSide(Side.Sell);
     final LargestHolders largestHolders = new LargestHolders(this);
@@ -65,6 +65,11 @@ final class Instrument {
     Auctions.Auction auction;
 
     Feeds feeds;
+    boolean hasTooFewFeeds;
+
+    /** The last account ID that its delisting has examined. */
+    int clearedThroughId;
+
     long feedMessages;
     InstrumentStatus status = InstrumentStatus.Open;
     /** Whether its delisting is. */
@@ -101,6 +106,7 @@ final class Instrument {
     Instrument(ListInstrumentDecoder listing, Asset base, Asset quote, Venue venue) {
         long nowNanos = venue.nowNanos;
         this.venue = venue;
+        waiting = new WaitingOrders(this, venue);
         this.id = listing.instrumentId();
         this.perpetual = listing.kind() == InstrumentKind.Perpetual;
         this.base = base;
@@ -252,7 +258,7 @@ final class Instrument {
                 quantity % lot != 0 || price % tick != 0,
                 released ? Case.RELEASED_OFF_TICK_OR_LOT : Case.REDUCING_BY_FINEST_LOT);
         boolean closesAll = venue.version >= 5 && released && quantity == order.position.opposite(order.side);
-        if (!order.reduceOnly || (order.mayRest() && !closesAll)) {
+        if (!order.unfinished && (!order.reduceOnly || (order.mayRest() && !closesAll))) {
             requireAtLeast(down(priceForMinimum, quantity), minNotional, RejectReason.NotionalTooSmall);
         }
         if (!order.reduceOnly) {

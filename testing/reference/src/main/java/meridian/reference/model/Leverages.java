@@ -45,7 +45,9 @@ final class Leverages {
         }
         Position position = book == null ? null : account.position(book);
         checkMemory(account, position);
-        if (leverage != 0) {
+        if (leverage != 0 && position.pool().hasOwnMargin()) {
+            changeOwnMargin(position, leverage);
+        } else if (leverage != 0) {
             changeLeverage(position, leverage);
         }
         makeChoice(account, position);
@@ -85,7 +87,9 @@ final class Leverages {
         if (position.isIsolated() && !closing) {
             venue.countIf(!position.chosen, Case.ISOLATED_BY_USUAL_MODE);
             makeChoice(pool.account, position);
-            long topUp = Math.max(0, position.instrument.slack() - pool.spare());
+            long topUp = pool.hasOwnMargin()
+                    ? pool.own.reserveWhatIsWanted()
+                    : Math.max(0, position.instrument.slack() - pool.spare());
             venue.countIf(topUp > 0, Case.POOL_TOPPED_UP);
             move(pool, topUp);
         }
@@ -110,6 +114,7 @@ final class Leverages {
         venue.credit(pool.account, Numbers.MARGIN_ASSET, amount);
         if (pool.isolated != null) {
             move(pool, amount);
+            pool.own.amount += amount;
             stir(pool);
         }
     }
@@ -125,14 +130,51 @@ final class Leverages {
         touched.clear();
     }
 
+    /** From version 7, for the places within a record where a stirred pool gives back. */
+    void giveBackEarly(Pool pool) {
+        if (pool.hasOwnMargin()) {
+            giveBack(pool);
+        }
+    }
+
     private void giveBack(Pool pool) {
-        if (pool.isolated.exposure() == 0) {
+        if (pool.hasOwnMargin()) {
+            move(pool, -pool.own.shrink());
+        } else if (pool.isolated.exposure() == 0) {
             move(pool, -pool.margin);
         } else if (pool.spare() > 0) {
             boolean trusted = pool.isolated.instrument.indexIsTrusted(venue.nowNanos);
             venue.count(trusted ? Case.POOL_GIVES_BACK_SPARE : Case.POOL_KEEPS_SPARE_WITHOUT_PRICE);
             move(pool, trusted ? -pool.spare() : 0);
         }
+    }
+
+    private void changeOwnMargin(Position position, int leverage) {
+        Pool pool = position.pool();
+        int leverageBefore = position.leverage;
+        long ownBefore = pool.own.amount;
+        long reserveBefore = pool.own.reserve;
+        long initialBefore = position.initialMargin();
+        position.setLeverage(leverage);
+        long full = pool.own.fullMargin(position::initialRate);
+        try {
+            if (position.initialMargin() > initialBefore) {
+                require(!pool.account.isUnpriced(venue), RejectReason.StaleIndex);
+                pool.own.amount = Math.max(ownBefore, full);
+                long topUp = pool.own.reserveWhatIsWanted();
+                requireAtMost(topUp, pool.account.available(), RejectReason.InsufficientMargin);
+                move(pool, topUp);
+            } else if (full < ownBefore) {
+                require(position.instrument.indexIsTrusted(venue.nowNanos), RejectReason.StaleIndex);
+                pool.own.amount = full;
+            }
+        } catch (Rejection rejection) {
+            position.setLeverage(leverageBefore);
+            pool.own.amount = ownBefore;
+            pool.own.reserve = reserveBefore;
+            throw rejection;
+        }
+        venue.countIf(pool.own.amount != ownBefore, Case.OWN_MARGIN_SET_BY_LEVERAGE);
     }
 
     private void changeLeverage(Position position, int leverage) {

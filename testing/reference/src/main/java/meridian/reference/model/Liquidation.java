@@ -39,6 +39,7 @@ final class Liquidation {
 
     private long conceded;
     private boolean tight;
+    private boolean clearing;
     /** Of a takeover, or -1 if there can be none. */
     private long discount;
     /** Whether its counterparties have had all that the fund could not pay, so that the fund must not go below 0. */
@@ -67,6 +68,8 @@ final class Liquidation {
         Account account = venue.accounts.get(proposal.accountId());
         if (proposal.accountId() == -1) {
             callRoll(1_000);
+        } else if (account != null && account.isSpared()) {
+            venue.count(Case.LIQUIDATION_SPARED);
         } else if (account != null && isDue(account.poolOf(venue.instruments.get(proposal.instrumentId())), proposal)) {
             liquidate(
                     account,
@@ -74,6 +77,44 @@ final class Liquidation {
                     new Named(names, index -> Lines.place(proposal, index), proposal.line()));
         }
         venue.lines.afterProposal(venue, proposal);
+    }
+
+    /** For a proposal that the witnesses have rejected, and with -1 for such a tick. */
+    void onRejected(int accountId) {
+        long untilNanos = venue.nowNanos + 600 * Numbers.SECOND;
+        if (accountId == -1) {
+            venue.count(Case.ROLL_CALLS_STOPPED);
+            venue.rollCallsStoppedUntilNanos = untilNanos;
+        } else if (venue.accounts.containsKey(accountId)) {
+            venue.accounts.get(accountId).sparedUntilNanos = untilNanos;
+        }
+    }
+
+    /** One tick's part of clearing a Delisted perpetual. Returns whether it is cleared. */
+    boolean clear(Instrument book) {
+        RollCall work = new RollCall();
+        for (int examined = 0; examined < 20_000 && book.clearedThroughId < venue.highestAccountId; examined++) {
+            Account account = venue.accounts.get(book.clearedThroughId + 1);
+            while (account != null
+                    && account.position(book).size != 0
+                    && account.poolOf(book).equity() < 0
+                    && !account.isSpared()) {
+                if (work.isOver()) {
+                    return false;
+                }
+                venue.count(Case.LIQUIDATION_BY_CLEARING);
+                long executions = venue.lastExecutionId;
+                int orders = venue.openOrders;
+                clearing = true;
+                work.liquidateOn(account, book);
+                clearing = false;
+                if (venue.lastExecutionId == executions && venue.openOrders == orders) {
+                    break;
+                }
+            }
+            book.clearedThroughId++;
+        }
+        return book.clearedThroughId >= venue.highestAccountId;
     }
 
     private static boolean isDue(Pool named, LiquidateDecoder proposal) {
@@ -119,7 +160,8 @@ final class Liquidation {
     }
 
     private void callRoll(int mostNames) {
-        if (venue.nowNanos - venue.riskSeenNanos <= Numbers.SECOND) {
+        if (venue.nowNanos - venue.riskSeenNanos <= Numbers.SECOND
+                || venue.nowNanos < venue.rollCallsStoppedUntilNanos) {
             return;
         }
         for (Account account : nextInRound(mostNames)) {
@@ -152,13 +194,18 @@ final class Liquidation {
         void giveTurn(Account account) {
             for (Position position : account.perpetuals.byInstrument.values()) {
                 if (!isOver()
+                        && !account.isSpared()
                         && canClose(account, position.instrument)
                         && position.pool().equity() < position.pool().maintenance() / 2) {
                     venue.count(Case.LIQUIDATION_BY_ROLL_CALL);
-                    liquidate(account, (short) position.instrument.id, new Named(List.of(-1), index -> 0, 0));
-                    liquidations++;
+                    liquidateOn(account, position.instrument);
                 }
             }
+        }
+
+        void liquidateOn(Account account, Instrument book) {
+            liquidate(account, (short) book.id, new Named(List.of(-1), index -> 0, 0));
+            liquidations++;
         }
     }
 
@@ -166,6 +213,7 @@ final class Liquidation {
         Instrument instrument = venue.instruments.get(instrumentId);
         pool = account.poolOf(instrument);
         pool.liquidations++;
+        venue.leverages.stir(pool);
         venue.countIf(pool.isolated != null, Case.ISOLATED_POOL_LIQUIDATED);
         boolean cannotWait =
                 account.openOrders > Cancelling.MAX_PER_RECORD && canClose(account, instrument) && isBelowHalf();
@@ -233,6 +281,9 @@ final class Liquidation {
 
     private boolean canClose(Account account, Instrument instrument) {
         long size = instrument == null ? 0 : account.position(instrument).size;
+        if (clearing) {
+            return size != 0;
+        }
         if (size == 0 || instrument.status != InstrumentStatus.Open || !instrument.indexIsLive(venue.nowNanos)) {
             return false;
         }
@@ -250,6 +301,7 @@ final class Liquidation {
         othersCouldPay = venue.insuranceFund >= 0 && pool.positions() == 1 && hasLostWhatIsMissing(position);
         long limit = instrument.clampPrice(instrument.mark() - Long.signum(position.size) * room);
         Order order = Order.closing(venue.imposedOrderId(true), account, instrument, limit, Math.abs(position.size));
+        order.liquidates = true;
         long fundBefore = venue.insuranceFund;
         othersCouldPay &= Math.abs(limit - instrument.mark()) == Math.abs(room);
         boolean tightAtFirst = tight;
@@ -333,8 +385,8 @@ final class Liquidation {
     }
 
     private boolean hasLostWhatIsMissing(Position position) {
-        long missing = -(pool.equity() + venue.insuranceFund);
-        return pool.holds() == 0 && loss(position) >= missing;
+        long missing = -(pool.equity() + fund());
+        return pool.heldForOrders() == 0 && loss(position) >= missing;
     }
 
     /** Returns its turns, and the orders that they have cancelled. */
@@ -376,13 +428,17 @@ final class Liquidation {
         venue.count(Case.LARGEST_HOLDERS_OUT_OF_TURNS);
     }
 
+    private long fund() {
+        return venue.version >= 7 && venue.backstop.isTheFunds(pool.account) ? 0 : Math.max(0, venue.insuranceFund);
+    }
+
     private long room(Position position) {
         Instrument instrument = position.instrument;
         long equity = pool.equity();
         if (equity < 0) {
-            equity = Math.min(0, equity + pool.holds());
+            equity = Math.min(0, equity + pool.heldForOrders());
         }
-        long withFund = equity + Math.max(0, venue.insuranceFund);
+        long withFund = equity + fund();
         tight = venue.version >= 6 && Numbers.between(withFund, 0, instrument.slack() - 1);
         discount = -1;
         if (venue.version >= 6) {

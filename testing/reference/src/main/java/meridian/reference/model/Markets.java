@@ -127,6 +127,7 @@ final class Markets {
                 venue, feedIds(request::feeds), request.quorum(), request.allowFewerFeeds(), instrument.perpetual);
         feeds.keepPricesOf(instrument.feeds);
         instrument.feeds = feeds;
+        instrument.hasTooFewFeeds = venue.version >= 7 && instrument.perpetual && feeds.sessionIds.isEmpty();
     }
 
     void setLimits(SetLimitsDecoder request) {

@@ -48,7 +48,9 @@ final class Matching {
             return 0;
         }
         CancelReason stopped = match(order, price -> Long.MAX_VALUE);
-        if (stopped != null) {
+        if (stopped == CancelReason.MatchLimit && venue.releasing && venue.version >= 7) {
+            order.unfinished = true;
+        } else if (stopped != null) {
             cancelling.cancel(order, stopped);
         } else if (order.open > 0 && order.mayRest()) {
             rest(order);
@@ -133,7 +135,14 @@ final class Matching {
                     return CancelReason.SelfTrade;
                 }
             } else {
-                trade(resting, incoming, wanted);
+                long left = resting.leftWithinLimit(resting.open, 0);
+                if (left < resting.open) {
+                    venue.count(Case.RESTING_ORDER_BEYOND_LIMIT);
+                    cancelling.giveWay(resting, left, CancelReason.ReduceOnly);
+                }
+                if (left > 0) {
+                    trade(resting, incoming, wanted);
+                }
             }
         }
         return null;

@@ -37,6 +37,7 @@ final class Memory {
 
         boolean fromVersionFive;
         boolean fromVersionSix;
+        boolean fromVersionSeven;
 
         long footprint() {
             return 650 * mostOrders
@@ -46,7 +47,7 @@ final class Memory {
                     + 80 * (mostExpiring + mostAttached)
                     + 64 * (highestProtectedId + highestTimedId)
                     + 32 * requestEnds
-                    + 160 * choices
+                    + (fromVersionSeven ? 224 : 160) * choices
                     + 96 * transfers
                     + 96 * transferTexts
                     + 256 * accounts
@@ -76,6 +77,7 @@ final class Memory {
             copy.highestSessionId = highestSessionId;
             copy.fromVersionFive = fromVersionFive;
             copy.fromVersionSix = fromVersionSix;
+            copy.fromVersionSeven = fromVersionSeven;
             return copy;
         }
     }
@@ -87,6 +89,7 @@ final class Memory {
     void onVersion(int version) {
         counts.fromVersionFive = version >= 5;
         counts.fromVersionSix = version >= 6;
+        counts.fromVersionSeven = version >= 7;
     }
 
     void onHeaps(IntStream announced) {

@@ -87,6 +87,18 @@ final class OpenOrders {
         venue.memory.recount(order.position);
     }
 
+    /** For a released order that is unfinished. */
+    void waitAgain(Order order) {
+        order.release();
+        order.stage = Order.Stage.WAITING;
+        order.atMarket = false;
+        order.whole = false;
+        order.distance = 0;
+        order.instrument.waiting.add(order);
+        venue.waitingOrders++;
+        venue.memory.recount(order.position);
+    }
+
     /** For an order that has nothing open any more. */
     void remove(Order order) {
         if (order.waits()) {

@@ -47,6 +47,18 @@ final class Order {
     long distance;
 
     boolean isStopLoss;
+
+    /** A stop that closes the whole position, whatever its size. */
+    boolean whole;
+
+    /** A stop that has run out of meetings, and waits for another turn. */
+    boolean unfinished;
+
+    /** The venue's order for the account that is being liquidated. */
+    boolean liquidates;
+
+    /** A bust's order whose pool has had a top-up or a payment. */
+    boolean wasAided;
     /** Null unless it is an attached stop, or a parent. */
     Attachments.Stage attachment;
 
@@ -121,6 +133,31 @@ final class Order {
         return isStopLoss && releasedAt > sequence;
     }
 
+    void judgeWhetherWhole() {
+        whole = waits() && reduceOnly && open > instrument.maxQuantity - instrument.lot;
+    }
+
+    /** The less aggressive of two prices. */
+    long milder(long one, long other) {
+        return buys() ? Math.min(one, other) : Math.max(one, other);
+    }
+
+    /** From version 7, what is left of so much when it gives way to its account's position limit, once the account has traded that much more on this side. */
+    long leftWithinLimit(long quantity, long traded) {
+        long allowed = position.limit - (buys() ? position.size : -position.size) - traded;
+        long excess = quantity - Math.max(0, allowed);
+        return isBoundByLimit() && excess > 0 ? leftOf(quantity, excess) : quantity;
+    }
+
+    /** Whether an auction's count treats it as void. */
+    boolean couldPassLimit() {
+        return isBoundByLimit() && (buys() ? position.size : -position.size) + position.plain(side) > position.limit;
+    }
+
+    private boolean isBoundByLimit() {
+        return position.limit >= 0 && !reduceOnly && account.venue.version >= 7;
+    }
+
     /** For a stop. */
     boolean isArmed() {
         return attachment != Attachments.Stage.UNCLAIMED && attachment != Attachments.Stage.DORMANT;
@@ -137,10 +174,14 @@ final class Order {
 
     /** What stays open when it gives way by this much. */
     long leftAfter(long amount) {
-        boolean goesWhole = amount >= open
+        return leftOf(open, amount);
+    }
+
+    private long leftOf(long quantity, long amount) {
+        boolean goesWhole = amount >= quantity
                 || isQuote()
-                || (!reduceOnly && instrument.down(price, open - amount) < instrument.minNotional);
-        return goesWhole ? 0 : open - amount;
+                || (!reduceOnly && instrument.down(price, quantity - amount) < instrument.minNotional);
+        return goesWhole ? 0 : quantity - amount;
     }
 
     boolean buys() {
@@ -266,6 +307,9 @@ final class Order {
         }
         if (position.isIsolated()) {
             pool().holds += sign * hold();
+            if (!reduceOnly) {
+                pool().own.count(this, sign);
+            }
             account.leverages.onLowered(pool(), -sign * open);
         } else {
             account.change(heldAssetId(), 0, sign * hold());

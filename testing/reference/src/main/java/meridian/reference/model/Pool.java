@@ -14,6 +14,7 @@ final class Pool {
     // The rest is only for an isolated pool.
     long margin;
     long holds;
+    final OwnMargin own = new OwnMargin(this);
     boolean stirred;
     /** By how much its open quantity has fallen in this record. */
     long lowered;
@@ -21,6 +22,25 @@ final class Pool {
     Pool(Account account, Position isolated) {
         this.account = account;
         this.isolated = isolated;
+    }
+
+    boolean hasOwnMargin() {
+        return isolated != null && account.venue.version >= 7;
+    }
+
+    /** What its margins count of one of its positions. */
+    long exposure(Position position) {
+        return hasOwnMargin() ? Math.abs(position.size) : position.exposure();
+    }
+
+    /** Its initial margin, as if no leverage had been chosen. */
+    long listed() {
+        return account.hasChosen ? sum(position -> position.listedInitialMargin(exposure(position))) : initial();
+    }
+
+    /** What a liquidation adds back to a negative equity. */
+    long heldForOrders() {
+        return hasOwnMargin() ? own.amount - own.cash() : holds();
     }
 
     long balance() {
@@ -32,15 +52,17 @@ final class Pool {
     }
 
     long equity() {
-        return isolated == null ? account.equity() : margin - holds + isolated.unrealised();
+        return isolated == null
+                ? account.equity()
+                : (hasOwnMargin() ? own.cash() : margin - holds) + isolated.unrealised();
     }
 
     long initial() {
-        return isolated == null ? account.initial() : isolated.initialMargin();
+        return isolated == null ? account.initial() : isolated.initialMargin(exposure(isolated));
     }
 
     long maintenance() {
-        return isolated == null ? account.maintenance() : isolated.maintenanceMargin();
+        return isolated == null ? account.maintenance() : isolated.maintenanceMargin(exposure(isolated));
     }
 
     long free() {
@@ -80,7 +102,8 @@ final class Pool {
 
     /** 0 if it has none. */
     long shortfall() {
-        return balance() < 0 && positions() == 0 ? -balance() : 0;
+        long least = hasOwnMargin() ? Math.min(own.amount, margin) : balance();
+        return least < 0 && positions() == 0 ? -least : 0;
     }
 
     long sum(ToLongFunction<Position> figure) {

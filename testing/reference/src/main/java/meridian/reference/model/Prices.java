@@ -69,7 +69,7 @@ final class Prices {
         long fundingIndexBefore = instrument.fundingIndex;
         instrument.reference = instrument.index;
         venue.forgetTrust();
-        instrument.waiting.followMark(venue);
+        instrument.waiting.followMark();
         venue.lookAtSources(instrument);
         if (instrument.perpetual) {
             accrue(instrument, instrument.status == InstrumentStatus.Open ? sample(instrument) : 0);

@@ -4,6 +4,7 @@ import static meridian.reference.model.Rejection.require;
 import static meridian.reference.model.Rejection.requireAtMost;
 
 import java.math.RoundingMode;
+import java.util.function.ToLongFunction;
 import meridian.protocol.sbe.RejectReason;
 
 /** The pre-trade checks of sections 6 and 7. */
@@ -27,15 +28,21 @@ final class Risk {
             long others = order.mayRest() ? position.open(order.side) : 0;
             requireAtMost(order.open, position.opposite(order.side) - others, RejectReason.WouldNotReduce);
         }
-        if (position.isClosedBy(order.side, order.open)) {
-            checkClosing(order);
-        } else {
+        if (!position.isClosedBy(order.side, order.open)) {
             checkOpening(order);
+        } else if (venue.version >= 7) {
+            ClosingFigures.of(order).check(order);
+        } else {
+            checkClosing(order);
         }
     }
 
     /** Of a market order on a perpetual. */
     long affordablePrice(Order order) {
+        return affordablePrice(order, this::budget);
+    }
+
+    long affordablePrice(Order order, ToLongFunction<Order> budget) {
         Instrument book = order.instrument;
         long edge = book.bandEdge(order.side);
         if (!Numbers.between(order.open, 1, book.maxQuantity)) {
@@ -43,7 +50,8 @@ final class Risk {
         }
         long toEdge = Math.abs(edge - book.mark());
         long fee = Numbers.bps(book.up(Math.max(book.mark(), edge), order.open), book.takerFeeBps);
-        long reach = book.multiplier.priceOf(Math.max(0, budget(order) - fee), order.open, RoundingMode.FLOOR, toEdge);
+        long reach = book.multiplier.priceOf(
+                Math.max(0, budget.applyAsLong(order) - fee), order.open, RoundingMode.FLOOR, toEdge);
         venue.countIf(reach < toEdge, Case.MARKET_ORDER_STOPS_AT_ITS_BUDGET);
         return reach < toEdge ? book.edge(order.side, reach) : edge;
     }
@@ -52,8 +60,15 @@ final class Risk {
         Instrument book = order.instrument;
         Account account = order.account;
         Pool pool = order.pool();
-        if (!order.position.isClosedBy(order.side, order.open)) {
+        boolean closing = order.position.isClosedBy(order.side, order.open);
+        if (!closing && pool.hasOwnMargin()) {
+            return order.reduceOnly ? 0 : pool.own.allowed() - pool.own.wantedWith(order, book.mark());
+        }
+        if (!closing) {
             return pool.forOpening(order) - book.slack() - moreMargin(order);
+        }
+        if (venue.version >= 7) {
+            return ClosingFigures.of(order).budget(order);
         }
         long freed = book.margin(order.open, book.maintenanceMarginBps);
         if (account.isUnpriced(venue) || pool.equity() < pool.initial()) {
@@ -84,6 +99,7 @@ final class Risk {
         require(instrument.indexIsTrusted(venue.nowNanos), RejectReason.StaleIndex);
         venue.check(!order.account.isUnpriced(venue), RejectReason.StaleIndex, Case.UNPRICED_OPENING_ELSEWHERE);
         require(instrument.feeds.haveQuorum(venue.nowNanos), RejectReason.NoPriceQuorum);
+        venue.check(!instrument.hasTooFewFeeds, RejectReason.NoPriceQuorum, Case.TOO_FEW_FEEDS);
         require(venue.riskIsCurrent(), RejectReason.NoRiskReplica);
         long reach = order.position.reach(order.side) + order.open;
         long own = order.position.limit < 0 ? Long.MAX_VALUE : order.position.limit;
@@ -97,10 +113,17 @@ final class Risk {
         if (order.position.isIsolated()) {
             venue.leverages.checkMemory(order.account, order.position);
         }
-        requireAtMost(
-                order.hold() + instrument.slack() + moreMargin(order),
-                order.pool().forOpening(order),
-                RejectReason.InsufficientMargin);
+        if (order.pool().hasOwnMargin()) {
+            OwnMargin margin = order.pool().own;
+            long actual = order.hold() + margin.wantedWith(order, order.reservedMark);
+            require(!order.reduceOnly, RejectReason.InsufficientMargin, 0, actual);
+            requireAtMost(actual, margin.allowed(), RejectReason.InsufficientMargin);
+        } else {
+            requireAtMost(
+                    order.hold() + instrument.slack() + moreMargin(order),
+                    order.pool().forOpening(order),
+                    RejectReason.InsufficientMargin);
+        }
         venue.countIf(instrument.tier(reach) > 0, Case.ORDER_IN_HIGHER_TIER);
         venue.countIf(instrument.tier(reach) == Instrument.HIGHEST_TIER, Case.ORDER_IN_HIGHEST_TIER);
     }

@@ -39,6 +39,24 @@ final class Rollback {
             });
         } else if (earlierVersion == 5) {
             leaveVersionSix();
+        } else {
+            leaveVersionSeven();
+        }
+    }
+
+    /** The rest of its state is worked out afresh when it becomes active again. */
+    private void leaveVersionSeven() {
+        require(
+                venue.instruments.values().stream().noneMatch(book -> book.waiting.hasFixed()),
+                RejectReason.VersionInUse);
+        venue.rollCallsStoppedUntilNanos = 0;
+        for (Instrument book : venue.instruments.values()) {
+            book.hasTooFewFeeds = false;
+            book.clearedThroughId = 0;
+        }
+        for (Account account : venue.everyAccount) {
+            account.sparedUntilNanos = 0;
+            account.fundsByAsset.values().forEach(funds -> funds.forgiven = 0);
         }
     }
 

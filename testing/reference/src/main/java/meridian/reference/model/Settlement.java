@@ -39,6 +39,8 @@ final class Settlement {
         int quoteId = instrument.quote.id;
         long funding = 0;
         long proceeds;
+        OwnMargin.BeforeFill before =
+                order.pool().hasOwnMargin() ? order.pool().own.beforeFill(order.side) : null;
         if (instrument.perpetual) {
             funding = order.position.payFunding();
             venue.countIf(funding != 0, Case.FUNDING_SETTLED);
@@ -66,6 +68,9 @@ final class Settlement {
             openOrders.remove(order);
         }
         Money money = new Money(notional, proceeds, funding, fee);
+        if (before != null) {
+            order.pool().own.afterFill(before, order, liquidity, quantity, money);
+        }
         outputs.filled(order, liquidity, execution.price, quantity, money);
         if (order.account.clearingSessionId != 0) {
             outputs.cleared(order, liquidity, execution.price, quantity, money);

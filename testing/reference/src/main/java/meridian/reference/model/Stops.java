@@ -6,6 +6,8 @@ import static meridian.reference.model.Rejection.requireAtMost;
 import java.util.List;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.SelfTradeRule;
+import meridian.protocol.sbe.TimeInForce;
 
 /** Section 12: accepting, replacing and releasing an order that waits. */
 final class Stops {
@@ -16,6 +18,17 @@ final class Stops {
     private final OpenOrders openOrders;
     private final Cancelling cancelling;
     private final Trading trading;
+
+    /** A stop's terms before an item of releasing. */
+    private record Asked(long price, long quantity, TimeInForce timeInForce, SelfTradeRule selfTradeRule) {
+        void restore(Order stop) {
+            stop.stage = Order.Stage.WAITING;
+            stop.price = price;
+            stop.open = quantity;
+            stop.timeInForce = timeInForce;
+            stop.selfTradeRule = selfTradeRule;
+        }
+    }
 
     Stops(Venue venue, Outputs outputs, OpenOrders openOrders, Cancelling cancelling, Trading trading) {
         this.venue = venue;
@@ -31,6 +44,7 @@ final class Stops {
         requireAtMost(order.instrument.waiting.countOf(order.account) + 1, MAX_WAITING, RejectReason.TooManyStops);
         trading.checkRoom(order);
         venue.disks.check(order);
+        order.judgeWhetherWhole();
     }
 
     void replace(Order order, long price, long quantity, long trigger, boolean outcome) {
@@ -38,10 +52,13 @@ final class Stops {
         require(order.distance == 0 || trigger == order.distance, RejectReason.InvalidField);
         venue.countIf(order.distance != 0, Case.TRAILING_STOP_REPLACED);
         checkValues(order, price, quantity, trigger);
-        venue.attachments.checkReplace(order, price, trigger);
+        venue.attachments.checkReplace(order, price, quantity, trigger);
         order.instrument.waiting.remove(order);
         order.price = price;
-        order.open = quantity;
+        if (quantity != order.open) {
+            order.open = quantity;
+            order.judgeWhetherWhole();
+        }
         order.trigger = order.distance != 0 ? order.trigger : trigger;
         order.instrument.waiting.add(order);
         venue.count(Case.STOP_REPLACED);
@@ -59,6 +76,9 @@ final class Stops {
         }
         venue.countIf(!order.queue.reaches(order.queue.present(), order.trigger), Case.RELEASED_AFTER_PRICE_WENT_BACK);
         venue.countIf(order.partner != null, Case.PAIR_ENDED_BY_RELEASE);
+        if (venue.version >= 7) {
+            return releaseFromVersionSeven(order);
+        }
         Way way = new Way(order);
         if (venue.version >= 5) {
             way.clearOfPartner();
@@ -105,12 +125,83 @@ final class Stops {
         return way.lookedAt + trading.lookedAtInTrimming() + 10 * meetings;
     }
 
+    private int releaseFromVersionSeven(Order order) {
+        venue.attachments.cancelParentOf(order);
+        Asked asked = new Asked(order.price, order.open, order.timeInForce, order.selfTradeRule);
+        boolean protective = order.reduceOnly && order.isStopLoss;
+        long edge = order.instrument.bandEdge(order.side);
+        long aim = order.atMarket ? edge : order.milder(order.price, edge);
+        if (protective) {
+            venue.countIf(!order.atMarket && aim != order.price, Case.STOP_LIMIT_MOVED_TO_THE_EDGE);
+            order.selfTradeRule = SelfTradeRule.CancelResting;
+            order.price = order.atMarket ? order.price : aim;
+        }
+        Way way = new Way(order);
+        way.clearOfPartner();
+        if (order.reduceOnly && !fitsThisTurn(order, way)) {
+            way.finish(false, cancelling);
+            asked.restore(order);
+            return way.lookedAt + clearFirstOrders(order);
+        }
+
+        order.stage = Order.Stage.RELEASED;
+        RejectReason refusal = refusal(order);
+        if (protective && !order.atMarket && refusal == RejectReason.InsufficientMargin) {
+            venue.count(Case.STOP_LIMIT_BECOMES_IMMEDIATE);
+            order.timeInForce = TimeInForce.ImmediateOrCancel;
+            order.price = order.milder(order.price, new Risk(venue).affordablePrice(order));
+            refusal = refusal(order);
+        }
+        RoomForStop room = new RoomForStop(venue, order);
+        boolean fallsShort = refusal == null ? order.price != aim : refusal == RejectReason.InsufficientMargin;
+        List<Order> inTheWay = protective && fallsShort ? room.ordersInTheWay(aim, refusal == null) : List.of();
+        way.finish(refusal == null && inTheWay.isEmpty(), cancelling);
+        if (!inTheWay.isEmpty()) {
+            venue.count(Case.ROOM_MADE_FOR_A_STOP);
+            asked.restore(order);
+            cancelling.cancelEach(inTheWay, CancelReason.ReduceOnly);
+            return way.lookedAt + room.meetings + inTheWay.size();
+        }
+
+        openOrders.stopWaiting(order);
+        if (!order.unfinished) {
+            outputs.triggered(order, refusal);
+        } else if (refusal == null && order.open < asked.quantity) {
+            outputs.replaced(order, true, false);
+        }
+        if (refusal != null) {
+            cancelling.cancel(order, CancelReason.TriggerRefused);
+            return way.lookedAt + room.meetings;
+        }
+        return way.lookedAt + room.meetings + matchFromVersionSeven(order);
+    }
+
+    private int matchFromVersionSeven(Order order) {
+        boolean wasAttached = order.attachment != null;
+        venue.attachments.remove(order);
+        openOrders.activate(order);
+        order.unfinished = false;
+        venue.releasing = true;
+        int meetings = trading.enter(order);
+        venue.releasing = false;
+        if (order.unfinished) {
+            venue.count(Case.STOP_UNFINISHED);
+            openOrders.waitAgain(order);
+            if (wasAttached) {
+                venue.attachments.attachAgain(order);
+            }
+        }
+        return trading.lookedAtInTrimming() + 10 * meetings;
+    }
+
     /** Step 2 from version 6. Returns false if the stop needs another turn. */
     private boolean fitsThisTurn(Order order, Way way) {
         if (order.mayRest() && order.position.reduceOnlyOrders >= OpenOrders.MAX_REDUCE_ONLY) {
             way.clearOfFirstReduceOnly(venue.versionChangedAt);
         }
-        long quantity = Math.min(order.open, order.position.opposite(order.side));
+        long opposite = order.position.opposite(order.side);
+        long quantity = order.whole && venue.version >= 7 ? opposite : Math.min(order.open, opposite);
+        venue.countIf(quantity > order.open, Case.WHOLE_STOP_GROWS);
         if (trading.isObstructed(order, quantity)) {
             venue.count(Case.EXCESS_SET_ASIDE_FOR_STOP);
             long edge = order.instrument.bandEdge(order.side);
@@ -147,7 +238,7 @@ final class Stops {
         if (order.distance != 0 || !order.isArmed()) {
             return;
         }
-        long extreme = order.queue.extreme();
+        long extreme = order.queue.forNewStops();
         boolean reached = order.queue.reaches(extreme, trigger);
         venue.countIf(
                 reached && !order.queue.reaches(order.queue.present(), trigger), Case.STOP_REACHED_ONLY_BY_EXTREME);

@@ -190,7 +190,7 @@ final class Trading {
         long open = total - order.filled;
         boolean onlyLowers = price == order.price && open < order.open;
         if (!onlyLowers) {
-            venue.attachments.checkReplace(order, price, 0);
+            venue.attachments.checkReplace(order, price, total, 0);
         }
         Order reserving = onlyLowers ? order : checkedInPlaceOf(order, price, open);
 

@@ -91,6 +91,7 @@ final class Venue {
     long nowNanos;
     long dueNanos;
     long riskSeenNanos;
+    long rollCallsStoppedUntilNanos;
 
     /** Null unless it has been worked out since the last record that could change it. */
     private Long allTrustedUntilNanos;

@@ -16,6 +16,7 @@ import meridian.protocol.sbe.TriggerSource;
 /** One book's four queues of stops, and which of them have triggered (section 12). */
 final class WaitingOrders {
     private final Instrument instrument;
+    private final Venue venue;
     /** In the order of releasing. */
     private final List<TriggerQueue> queues = List.of(
             new TriggerQueue(TriggerSource.Mark, false),
@@ -27,10 +28,11 @@ final class WaitingOrders {
     private final NavigableSet<Order> unarmed = new TreeSet<>(Order.BY_ID);
 
     final class TriggerQueue {
-        private final TriggerSource source;
+        final TriggerSource source;
         private final boolean rises;
         private final NavigableSet<Order> untriggered;
         private final NavigableSet<Order> triggered;
+        private final NavigableSet<Order> fixed;
         private final List<Order> trailing = new ArrayList<>();
         private long furthest;
 
@@ -42,6 +44,7 @@ final class WaitingOrders {
                     .thenComparing(Order.BY_ID);
             untriggered = new TreeSet<>(passedFirst);
             triggered = new TreeSet<>(passedFirst);
+            fixed = new TreeSet<>(passedFirst);
         }
 
         long present() {
@@ -52,13 +55,18 @@ final class WaitingOrders {
             return triggered.isEmpty() ? present() : furthest;
         }
 
+        /** The price by which a new stop is judged. */
+        long forNewStops() {
+            return venue.version >= 7 ? present() : extreme();
+        }
+
         boolean reaches(long price, long trigger) {
             return price != 0 && (rises ? price >= trigger : price <= trigger);
         }
 
         /** That of a new trailing stop. */
         long firstTrigger(long distance) {
-            long peak = extreme();
+            long peak = forNewStops();
             for (Order other : trailing) {
                 peak = rises
                         ? Math.max(peak, other.trigger - other.distance)
@@ -67,11 +75,38 @@ final class WaitingOrders {
             return rises ? peak + distance : peak - distance;
         }
 
-        private void followMark(Venue venue) {
+        private long triggerAtPresentMark(Order stop) {
+            return rises
+                    ? Math.min(stop.trigger, present() + stop.distance)
+                    : Math.max(stop.trigger, present() - stop.distance);
+        }
+
+        private void fix(Case cause) {
+            if (venue.version < 7 || triggered.isEmpty()) {
+                return;
+            }
+            venue.count(cause);
+            for (Order stop : triggered) {
+                venue.attachments.onNoLongerWaiting(stop);
+                trailing.remove(stop);
+                stop.distance = 0;
+            }
+            fixed.addAll(triggered);
+            triggered.clear();
+        }
+
+        private void beforeJoining(Order stop) {
+            if (reaches(extreme(), stop.trigger) && !reaches(present(), stop.trigger)) {
+                fix(Case.ORDERS_FIXED_BY_A_JOINING_STOP);
+            }
+        }
+
+        private void followMark() {
+            if (trailing.stream().anyMatch(stop -> triggerAtPresentMark(stop) != stop.trigger)) {
+                fix(Case.ORDERS_FIXED_BY_A_PEAK);
+            }
             for (Order stop : trailing) {
-                long trigger = rises
-                        ? Math.min(stop.trigger, present() + stop.distance)
-                        : Math.max(stop.trigger, present() - stop.distance);
+                long trigger = triggerAtPresentMark(stop);
                 if (trigger != stop.trigger && triggered.isEmpty()) {
                     untriggered.remove(stop);
                     stop.trigger = trigger;
@@ -84,7 +119,7 @@ final class WaitingOrders {
         }
 
         boolean hasTriggered(Order order) {
-            return triggered.contains(order);
+            return triggered.contains(order) || fixed.contains(order);
         }
 
         private void look() {
@@ -96,7 +131,8 @@ final class WaitingOrders {
         }
     }
 
-    WaitingOrders(Instrument instrument) {
+    WaitingOrders(Instrument instrument, Venue venue) {
+        this.venue = venue;
         this.instrument = instrument;
     }
 
@@ -114,7 +150,14 @@ final class WaitingOrders {
     }
 
     void add(Order order) {
-        (order.isArmed() ? order.queue.untriggered : unarmed).add(order);
+        if (order.unfinished) {
+            order.queue.fixed.add(order);
+        } else if (order.isArmed()) {
+            order.queue.beforeJoining(order);
+            order.queue.untriggered.add(order);
+        } else {
+            unarmed.add(order);
+        }
         if (order.distance != 0) {
             order.queue.trailing.add(order);
         }
@@ -124,12 +167,13 @@ final class WaitingOrders {
     void arm(Order order) {
         unarmed.remove(order);
         TriggerQueue queue = order.queue;
+        queue.beforeJoining(order);
         boolean isReached = !queue.triggered.isEmpty() && queue.reaches(queue.furthest, order.trigger);
         (isReached ? queue.triggered : queue.untriggered).add(order);
     }
 
-    void followMark(Venue venue) {
-        queues.forEach(queue -> queue.followMark(venue));
+    void followMark() {
+        queues.forEach(TriggerQueue::followMark);
     }
 
     void remove(Order order) {
@@ -137,6 +181,7 @@ final class WaitingOrders {
         order.queue.trailing.remove(order);
         order.queue.untriggered.remove(order);
         order.queue.triggered.remove(order);
+        order.queue.fixed.remove(order);
         countsByAccount.compute(order.account, (account, count) -> count == 1 ? null : count - 1);
     }
 
@@ -145,21 +190,29 @@ final class WaitingOrders {
         if (isEmpty()) {
             return false;
         }
-        boolean hadNone = nextTriggered() == null;
+        boolean hadNone = first(queue -> queue.triggered) == null;
         for (TriggerQueue queue : queues) {
             if (instrument.status == InstrumentStatus.Open) {
                 queue.look();
             } else {
                 queue.untriggered.addAll(queue.triggered);
                 queue.triggered.clear();
+                queue.fixed.stream().filter(stop -> !stop.unfinished).forEach(queue.untriggered::add);
+                queue.fixed.removeIf(stop -> !stop.unfinished);
             }
         }
-        return hadNone && nextTriggered() != null;
+        return hadNone && first(queue -> queue.triggered) != null;
     }
 
     /** Null if there is none. */
     Order nextTriggered() {
-        return first(queue -> queue.triggered);
+        boolean fixedCount =
+                instrument.status == InstrumentStatus.Open || instrument.status == InstrumentStatus.Delisted;
+        return fixedCount && hasFixed() ? first(queue -> queue.fixed) : first(queue -> queue.triggered);
+    }
+
+    boolean hasFixed() {
+        return first(queue -> queue.fixed) != null;
     }
 
     /** Null if there is none. */

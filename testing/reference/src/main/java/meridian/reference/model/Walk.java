@@ -1,8 +1,9 @@
 package meridian.reference.model;
 
 import java.math.RoundingMode;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import meridian.protocol.sbe.SelfTradeRule;
 
 /** The meetings that matching would have, found without changing the book: for a fill-or-kill (section 4) or a buy by amount (section 13). */
@@ -18,6 +19,9 @@ final class Walk {
     private final Order incoming;
     private final int mostMeetings;
     private long amountLeft;
+
+    /** What the walk has taken from each account that has a position limit. */
+    private final Map<Account, Long> traded = new HashMap<>();
 
     Walk(Venue venue, Order incoming, long amount) {
         this.venue = venue;
@@ -39,7 +43,7 @@ final class Walk {
     /** Each order gives what it shows. Then each iceberg comes round again, and gives all the rest. */
     private boolean getsThrough(BookSide.Level level) {
         long price = level.first.price;
-        List<Order> refilled = new ArrayList<>();
+        Map<Order, Long> refilled = new LinkedHashMap<>();
         for (Order resting = level.first; resting != null; resting = resting.behind) {
             if (!meetsAnother(price)) {
                 return false;
@@ -48,22 +52,23 @@ final class Walk {
                 continue;
             }
             if (resting.account != incoming.account) {
-                take(price, resting.shown);
-                if (resting.open > resting.shown) {
-                    refilled.add(resting);
+                long open = withinLimit(resting, resting.open);
+                take(resting, Math.min(resting.shown, open));
+                if (open > resting.shown) {
+                    refilled.put(resting, open - resting.shown);
                 }
             } else if (incoming.selfTradeRule != SelfTradeRule.CancelResting) {
                 return false;
             }
         }
-        for (Order iceberg : refilled) {
+        for (Order iceberg : refilled.keySet()) {
             if (!meetsAnother(price)) {
                 return false;
             }
-            long rest = iceberg.open - iceberg.shown;
+            long rest = withinLimit(iceberg, refilled.get(iceberg));
             long first = venue.version >= 5 ? Math.min(iceberg.display, rest) : rest;
-            take(price, first);
-            take(price, rest - first);
+            take(iceberg, first);
+            take(iceberg, rest - first);
         }
         return true;
     }
@@ -76,8 +81,16 @@ final class Walk {
         return true;
     }
 
-    private void take(long price, long offered) {
+    private long withinLimit(Order resting, long open) {
+        return resting.leftWithinLimit(open, traded.getOrDefault(resting.account, 0L));
+    }
+
+    private void take(Order resting, long offered) {
+        long price = resting.price;
         long quantity = Math.min(offered, wanted(price));
+        if (resting.position.limit >= 0) {
+            traded.merge(resting.account, quantity, Long::sum);
+        }
         taken += quantity;
         lastPrice = price;
         amountLeft -= amountLeft == ANY_AMOUNT ? 0 : incoming.instrument.up(price, quantity);
