@@ -55,9 +55,6 @@ final class Account {
         /** The margins of the isolated pools. */
         long isolated;
 
-        /** Paid for it in busts, and not yet repaid. */
-        long forgiven;
-
         boolean countedAsHolding;
 
         long unheld() {

@@ -166,7 +166,9 @@ final class Cancelling {
         boolean plainToo = reduceOnly.stream().anyMatch(other -> other.isStopLossReleasedAfter(venue.versionChangedAt))
                 && !order.isQuote()
                 && incoming < position.opposite(side)
-                && (venue.releasing || order.account.openOrders - (imposed ? 0 : 1) < OpenOrders.LARGE_ACCOUNT)
+                && (venue.version >= 7
+                        || venue.releasing
+                        || order.account.openOrders - (imposed ? 0 : 1) < OpenOrders.LARGE_ACCOUNT)
                 && position.plain(side) > (order.reduceOnly ? 0 : incoming);
         List<Order> lookedAt = plainToo ? order.account.firstOrdersOn(order.instrument) : List.of();
         Stream<Order> plain =
@@ -234,19 +236,18 @@ final class Cancelling {
         if (venue.version < 7) {
             return workOn(liquidationOf(pool, order -> true));
         }
-        if (!workOn(liquidationOf(pool, order -> !order.reduceOnly))) {
+        boolean noPlainRemains = workOn(liquidationOf(pool, order -> !order.reduceOnly));
+        venue.leverages.giveBackEarly(pool);
+        if (!noPlainRemains) {
             return false;
         }
-        venue.leverages.giveBackEarly(pool);
         Job reduceOnly = liquidationOf(pool, order -> !order.waits());
         if (pool.isHealthy()) {
             venue.countIf(reduceOnly.orders().findAny().isPresent(), Case.LIQUIDATION_KEEPS_REDUCE_ONLY);
             return true;
         }
         boolean noneRemains = workOn(reduceOnly);
-        if (noneRemains) {
-            venue.leverages.giveBackEarly(pool);
-        }
+        venue.leverages.giveBackEarly(pool);
         return noneRemains;
     }
 

@@ -28,7 +28,12 @@ final class Corrections {
      * @param topUp from the cross pool
      * @param most what a bust may pay
      */
-    private record Payment(Account account, int assetId, Gathering gathering, long topUp, long most) {
+    private record Payment(
+            Account account, int assetId, Gathering gathering, long topUp, long most, long toFees, long toFund) {
+        Payment(Account account, int assetId, Gathering gathering, long topUp) {
+            this(account, assetId, gathering, topUp, Long.MAX_VALUE, 0, 0);
+        }
+
         long amount() {
             return gathering.stillLacking();
         }
@@ -117,13 +122,9 @@ final class Corrections {
                 execution,
                 trade.sellerFee(),
                 payments.get(1));
-        if (venue.version >= 7) {
-            for (Account party : List.of(buyer, seller)) {
-                venue.leverages.giveBackEarly(party.poolOf(book));
-                for (Asset asset : book.perpetual ? List.of(book.quote) : List.of(book.base, book.quote)) {
-                    repay(party, asset, trade.executionId());
-                }
-            }
+        if (!book.perpetual) {
+            repayOnSpot(buyer, book.quote.id, trade.notional() + trade.buyerFee(), trade.executionId());
+            repayOnSpot(seller, book.base.id, book.baseAtoms(trade.quantity()), trade.executionId());
         }
         transfers.rememberCorrection(number, trade.sbeTemplateId());
     }
@@ -159,10 +160,18 @@ final class Corrections {
         Instrument book = bought.instrument;
         require(moreLong <= 0 || book.openInterest + moreLong <= book.maxOpenInterest, RejectReason.OpenInterestLimit);
         if (venue.version >= 7) {
-            Payment ofBuyer = forLack(buyer, bought, -quantity, trade.notional() + trade.buyerFee(), seller, null);
+            Payment ofBuyer =
+                    forLack(trade, buyer, bought, -quantity, trade.notional() + trade.buyerFee(), seller, null);
             return List.of(
                     ofBuyer,
-                    forLack(seller, sold, quantity, trade.sellerFee() - trade.notional(), buyer, ofBuyer.gathering));
+                    forLack(
+                            trade,
+                            seller,
+                            sold,
+                            quantity,
+                            trade.sellerFee() - trade.notional(),
+                            buyer,
+                            ofBuyer.gathering));
         }
         return List.of(
                 forMargin(buyer, bought, -quantity, trade.notional() + trade.buyerFee()),
@@ -171,7 +180,13 @@ final class Corrections {
 
     /** From version 7. */
     private Payment forLack(
-            Account account, Position position, long change, long money, Account otherSide, Gathering earlier) {
+            BustTradeDecoder trade,
+            Account account,
+            Position position,
+            long change,
+            long money,
+            Account otherSide,
+            Gathering earlier) {
         Instrument book = position.instrument;
         long size = position.size + change;
         if (Long.signum(size) == Long.signum(change)) {
@@ -189,7 +204,10 @@ final class Corrections {
                 ? Math.abs(size)
                 : Math.max(position.buys + Math.max(size, 0), position.sells + Math.max(-size, 0));
         long equity = pool.equity();
-        long gain = book.down(book.mark(), size) - book.down(book.mark(), position.size) + money;
+        long whole = book.down(book.mark(), size) - book.down(book.mark(), position.size) + money;
+        long toFees = venue.bustDebts.dueToFees(account, MARGIN_ASSET, whole);
+        long toFund = venue.bustDebts.dueToFund(pool, trade.executionId(), whole - toFees);
+        long gain = whole - toFees - toFund;
         long lack = Math.max(
                 lack(equity, gain, 0),
                 Math.max(
@@ -209,7 +227,7 @@ final class Corrections {
                     account.freeAtListedRates(MARGIN_ASSET), 0, after > before ? Math.max(lack, atChosenRate) : lack);
         }
         Gathering gathering = new Gathering(account, MARGIN_ASSET, Math.max(0, lack - topUp), otherSide, earlier);
-        return new Payment(account, MARGIN_ASSET, gathering, topUp, Math.max(0, -gain));
+        return new Payment(account, MARGIN_ASSET, gathering, topUp, Math.max(0, -whole), toFees, toFund);
     }
 
     /** What keeps a pool that is so far above some margin from ending further below it than it was. */
@@ -217,16 +235,9 @@ final class Corrections {
         return Math.max(0, Math.min(0, above) - (above + gain - moreMargin));
     }
 
-    private void repay(Account account, Asset asset, long executionId) {
-        Account.Funds funds = account.funds(asset.id);
-        long amount = Math.min(funds.forgiven, account.freeAtListedRates(asset.id));
-        if (amount > 0) {
-            venue.count(Case.BUST_REPAID);
-            funds.forgiven -= amount;
-            asset.fees += amount;
-            venue.credit(account, asset.id, -amount);
-            outputs.balanceChanged(account, asset.id, ChangeCause.Bust, -amount, executionId);
-        }
+    private void repayOnSpot(Account account, int assetId, long gain, long executionId) {
+        venue.bustDebts.repayFees(
+                account.cross, assetId, venue.bustDebts.dueToFees(account, assetId, gain), executionId, outputs);
     }
 
     private Payment forMargin(Account account, Position position, long change, long money) {
@@ -250,17 +261,13 @@ final class Corrections {
         long lack = Math.max(0, Math.max(initial - excused, maintenance) - equity);
         long topUp = position.isIsolated() ? Math.min(lack, account.available()) : 0;
         return new Payment(
-                account,
-                MARGIN_ASSET,
-                new Gathering(account, MARGIN_ASSET, lack - topUp, null, null),
-                topUp,
-                Long.MAX_VALUE);
+                account, MARGIN_ASSET, new Gathering(account, MARGIN_ASSET, lack - topUp, null, null), topUp);
     }
 
     private Payment unlessFree(Account account, int assetId, long amount, Account otherSide) {
         long free = venue.version >= 7 ? account.freeAtListedRates(assetId) : account.free(assetId);
         Gathering gathering = new Gathering(account, assetId, amount - Numbers.clamp(free, 0, amount), otherSide, null);
-        return new Payment(account, assetId, gathering, 0, Long.MAX_VALUE);
+        return new Payment(account, assetId, gathering, 0);
     }
 
     private long requireNew(String name, int template) {
@@ -290,7 +297,7 @@ final class Corrections {
     private void pay(Payment payment, Instrument book, long executionId) {
         Position position = payment.account.position(book);
         payment.gathering.move(outputs);
-        payment.account.funds(payment.assetId).forgiven += venue.version >= 7 ? payment.amount() : 0;
+        venue.bustDebts.onPayment(payment.account, payment.assetId, payment.amount());
         venue.asset(payment.assetId).fees -= payment.amount();
         venue.credit(payment.account, payment.assetId, payment.amount());
         if (position.isIsolated()) {
@@ -300,10 +307,13 @@ final class Corrections {
             position.pool().own.amount += payment.aid();
         }
         outputs.balanceChanged(payment.account, payment.assetId, ChangeCause.Bust, payment.amount(), executionId);
+        Pool pool = payment.account.poolOf(book);
+        venue.bustDebts.repayFees(pool, MARGIN_ASSET, payment.toFees, executionId, outputs);
+        venue.bustDebts.repayFund(pool, payment.toFund, outputs);
     }
 
     private void undo(Order order, Settlement.Execution execution, long fee, Payment payment) {
-        order.wasAided = payment.aid() > 0;
+        order.wasAided = payment.aid() + payment.toFees + payment.toFund > 0;
         settlement.fillForFee(order, Liquidity.Bust, execution, -fee);
         if (order.instrument.perpetual) {
             outputs.positionChanged(order, ChangeCause.Bust);

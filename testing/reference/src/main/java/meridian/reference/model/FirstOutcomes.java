@@ -83,6 +83,10 @@ final class FirstOutcomes {
             Tags.Refusal refusal = new Tags.Refusal(
                     (isFlawed ? new Rejection(message.flaw(), 0) : rejection).asFinal(),
                     message == null ? 0 : message.fields().faultyTag());
+            if (venue.finalVersion >= 7 && message != null && message.fields().kind() == FixRequestKind.Replace) {
+                String original = venue.tags.original(session.account, message.fields());
+                refusal.standsFor = venue.tags.takerOf(session.account, original) == null ? null : original;
+            }
             venue.tags.refuse(session, tag, refusal, hasPlace(session));
             outcome = given(refusal);
         }

@@ -88,11 +88,15 @@ final class FixRequests {
         String tag =
                 kind == FixRequestKind.NewOrder || kind == FixRequestKind.Replace ? Tags.text(request::clOrdId) : "";
         Order repeated = venue.tags.takerOf(session.account, tag);
-        Order named = namesAnOrder(kind) ? venue.tags.takerOf(session.account, Tags.text(request::origClOrdId)) : null;
-        Order own = named != null && named.session == session ? named : null;
+        Order named = namesAnOrder(kind)
+                ? venue.tags.takerOf(session.account, venue.tags.original(session.account, request))
+                : null;
+        venue.countIf(
+                venue.version >= 7 && named != null && named.session != session, Case.FIX_NAMES_ANOTHER_SESSIONS_ORDER);
+        Order own = named != null && (named.session == session || venue.version >= 7) ? named : null;
         RejectReason flaw = repeated != null || venue.tags.refusalOf(session.account, tag) != null
                 ? RejectReason.DuplicateTag
-                : Rejection.reasonOf(() -> check(request, own, cargoLength));
+                : Rejection.reasonOf(() -> check(session, request, own, cargoLength));
         boolean aboutRepeat = repeated != null && (kind == FixRequestKind.NewOrder || request.resent() == Flag.Yes);
         venue.fixMessage = new FixMessage(request, flaw, aboutRepeat ? repeated : own, repeated != null, null);
         venue.countIf(flaw != null, Case.FIX_FLAWED);
@@ -114,7 +118,8 @@ final class FixRequests {
     void onCarriedOut(Session session) {
         FixRequestDecoder request = venue.fixMessage == null ? null : venue.fixMessage.fields();
         if (request != null && (request.kind() == FixRequestKind.Cancel || request.kind() == FixRequestKind.Replace)) {
-            venue.tags.addLastName(session.account, Tags.text(request::clOrdId), Tags.text(request::origClOrdId));
+            venue.tags.addLastName(
+                    session.account, Tags.text(request::clOrdId), venue.tags.original(session.account, request));
         }
     }
 
@@ -133,7 +138,7 @@ final class FixRequests {
     }
 
     /** Checks 2 to 6. */
-    private void check(FixRequestDecoder request, Order order, int cargoLength) {
+    private void check(Session session, FixRequestDecoder request, Order order, int cargoLength) {
         FixRequestKind kind = request.kind();
         require(request.faultyTag() == 0, RejectReason.InvalidField);
         require(!namesAnOrder(kind) || order != null, RejectReason.UnknownOrder);
@@ -142,6 +147,7 @@ final class FixRequests {
         }
         if (order != null) {
             require(order.open > 0, RejectReason.UnknownOrder);
+            require(order.session == session, RejectReason.NotPermitted);
             require(
                     order.instrument.id == request.instrumentId() && request.code() == (order.buys() ? '1' : '2'),
                     RejectReason.InvalidField);

@@ -27,6 +27,7 @@ final class Memory {
         long highestTimedId;
         long requestEnds;
         long choices;
+        long bustDebts;
         long transfers;
         long transferTexts;
         long accounts;
@@ -44,7 +45,7 @@ final class Memory {
                     + HOLDING_BYTES * mostHoldings
                     + 320 * mostWaiting
                     + 160 * mostTags
-                    + 80 * (mostExpiring + mostAttached)
+                    + 80 * (mostExpiring + mostAttached + bustDebts)
                     + 64 * (highestProtectedId + highestTimedId)
                     + 32 * requestEnds
                     + (fromVersionSeven ? 224 : 160) * choices
@@ -68,6 +69,7 @@ final class Memory {
             copy.highestTimedId = highestTimedId;
             copy.requestEnds = requestEnds;
             copy.choices = choices;
+            copy.bustDebts = bustDebts;
             copy.transfers = transfers;
             copy.transferTexts = transferTexts;
             copy.accounts = accounts;

@@ -54,10 +54,8 @@ final class Rollback {
             book.hasTooFewFeeds = false;
             book.clearedThroughId = 0;
         }
-        for (Account account : venue.everyAccount) {
-            account.sparedUntilNanos = 0;
-            account.fundsByAsset.values().forEach(funds -> funds.forgiven = 0);
-        }
+        venue.everyAccount.forEach(account -> account.sparedUntilNanos = 0);
+        venue.bustDebts.forget();
     }
 
     private void leaveVersionSix() {

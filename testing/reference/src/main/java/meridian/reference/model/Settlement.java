@@ -103,6 +103,7 @@ final class Settlement {
         venue.countIf(payment > 0 && pool.isolated != null, Case.ISOLATED_SHORTFALL);
         venue.leverages.credit(pool, payment);
         venue.insuranceFund -= payment;
+        venue.bustDebts.onShortfall(pool, payment);
         outputs.balanceChanged(account, Numbers.MARGIN_ASSET, ChangeCause.InsurancePayment, payment, 0);
         return payment;
     }

@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.RejectReason;
 
 /** Clients' own names for their orders (section 13). */
@@ -50,6 +51,9 @@ final class Tags {
     static final class Refusal {
         final Rejection rejection;
         final int faultyTag;
+
+        /** The tag of the order that a rejected FIX replace named, or null. */
+        String standsFor;
 
         /** Its entries that are not yet forgotten. */
         private final Set<TagPages.Kind> entries = EnumSet.noneOf(TagPages.Kind.class);
@@ -100,6 +104,17 @@ final class Tags {
         return refusals.getOrDefault(account, Map.of()).get(text);
     }
 
+    /** The request's {@code origClOrdId}, or the tag for which that stands. */
+    String original(Account account, FixRequestDecoder request) {
+        String text = text(request::origClOrdId);
+        Refusal refusal = refusalOf(account, text);
+        if (refusal == null || refusal.standsFor == null) {
+            return text;
+        }
+        venue.count(Case.FIX_TAG_STANDS_FOR_ANOTHER);
+        return refusal.standsFor;
+    }
+
     /** After a FIX cancel or replace that was not rejected. */
     void addLastName(Account account, String text, String earlierText) {
         Order order = takerOf(account, earlierText);
@@ -123,7 +138,7 @@ final class Tags {
         own.put(text, refusal);
         TagPages.Kind kind = hasPlace ? TagPages.Kind.UNTRADED : TagPages.Kind.UNPLACED;
         refusal.entries.add(kind);
-        pages.write(session, kind, 4, () -> {
+        pages.write(session, kind, refusal.standsFor == null ? 4 : 8, () -> {
             refusal.entries.remove(kind);
             if (refusal.entries.isEmpty()) {
                 own.remove(text);

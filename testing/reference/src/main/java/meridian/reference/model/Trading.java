@@ -157,6 +157,7 @@ final class Trading {
     void checkRiskAndBook(Order order) {
         order.setReservation(venue);
         risk.check(order);
+        checkBesideStopLosses(order);
         checkPostOnly(order);
         if (order.timeInForce == TimeInForce.FillOrKill) {
             checkFillOrKill(order);
@@ -166,7 +167,8 @@ final class Trading {
     /** Trims for an open order, matches it, and charges for its meetings, whose number it returns. */
     int enter(Order order) {
         int meetings = matching.enter(order);
-        charge(order.session, meetings, Case.MEETINGS_CHARGED);
+        int forLooking = venue.version >= 7 && !venue.releasing ? matching.lookedAt / 10 : 0;
+        charge(order.session, meetings + forLooking, Case.MEETINGS_CHARGED);
         return meetings;
     }
 
@@ -215,6 +217,7 @@ final class Trading {
         old.release();
         try {
             risk.check(candidate);
+            checkBesideStopLosses(candidate);
         } finally {
             old.reserve();
         }
@@ -291,6 +294,25 @@ final class Trading {
             long shown = order.instrument.down(price, order.display);
             venue.countIf(shown < order.instrument.minNotional, Case.ICEBERG_SHOWS_TOO_LITTLE);
             requireAtLeast(shown, order.instrument.minNotional, RejectReason.NotionalTooSmall);
+        }
+    }
+
+    private void checkBesideStopLosses(Order order) {
+        boolean onlyRests =
+                order.stage == Order.Stage.ACTIVE && !order.reduceOnly && order.mayRest() && order.crossed() == null;
+        if (venue.version < 7 || !onlyRests || order.position.reducing(order.side) == 0) {
+            return;
+        }
+        long stopLosses = order.account.reduceOnlyOrders(order.instrument, order.side).stream()
+                .filter(other -> other.isStopLossReleasedAfter(venue.versionChangedAt))
+                .mapToLong(other -> other.open)
+                .sum();
+        long free = order.position.opposite(order.side)
+                - stopLosses
+                - (order.isQuote() ? order.position.plain(order.side) : 0);
+        if (stopLosses > 0 && order.open > free) {
+            venue.count(Case.RESTING_ORDER_WOULD_TAKE_FROM_STOP_LOSS);
+            throw new Rejection(RejectReason.WouldNotReduce, 0, free, order.open);
         }
     }
 

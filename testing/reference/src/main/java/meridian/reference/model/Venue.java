@@ -37,6 +37,7 @@ final class Venue {
     final Leverages leverages = new Leverages(this);
     final Backstop backstop = new Backstop(this);
     final Attachments attachments = new Attachments(this);
+    final BustDebts bustDebts = new BustDebts(this);
     final long[] caseCounts = new long[Case.values().length];
     /** 0 before Genesis. */
     int rules;
