@@ -259,8 +259,8 @@ final class FixRequests {
                 order.side(),
                 rulesOut(FixedTerms.bit(TriggerKind.Stop)) ? TriggerKind.TakeProfit : TriggerKind.Stop,
                 source);
-        long extreme = state.stopQueues.extreme(state.instruments.listed(order.instrument()), queue);
-        return replace.triggerPrice() > 0 && StopQueues.reaches(queue, extreme, replace.triggerPrice());
+        long price = state.stops.judgingPrice(state.instruments.listed(order.instrument()), queue);
+        return replace.triggerPrice() > 0 && StopQueues.reaches(queue, price, replace.triggerPrice());
     }
 
     private boolean rulesOut(long terms) {

@@ -74,7 +74,7 @@ class BackstopTest {
     void theBookComesFirstThenFirmsThenTheFundAndThenTheOtherSide() {
         Trader maker = exchange.trader(PERPETUAL, ANY);
         send.enrol(firm.account(), 30_000 * USD);
-        send.setFundCap(funds.account(), 1_200 * USD);
+        send.setFundCap(funds.account(), 12_000 * USD);
         exchange.jump(PERPETUAL, BANKRUPT);
         maker.buys(COIN / 5).at(BANKRUPT);
 

@@ -102,17 +102,23 @@ class CorrectionsTest {
     }
 
     @Test
-    void aWinnerWhoHasLeftCostsTheVenueAndNotTheFund() {
+    void aWinnerWhoHasLeftCostsTheVenueWhatSheWonAndNoMargin() {
         aliceWinsByABadPrice();
         send.withdraw(alice.account(), DOLLARS, alice.margin().free());
 
         bustFirstTrade(PERPETUAL, 100, 92);
 
+        // She lacks the 800 that she had won and 1,000 of margin, and has her fee of 92 back.
+        exchange.expectOperator("rejected: InsufficientMargin " + alice.account());
+        exchange.expectBreach(800 - 92, 1_800 - 92);
+
+        deposit(alice, 1_000);
+        bustFirstTrade(PERPETUAL, 100, 92);
+
         assertThat(alice.size()).isEqualTo(-100);
         assertThat(alice.margin().equity()).isEqualTo(alice.margin().initial());
         assertThat(exchange.core.insuranceFund()).isZero();
-        // She lacked the 800 that she had won and 1,000 of margin, and had her fee of 92 back.
-        assertThat(fees()).isEqualTo(FEES + 100 - (1_800 - 92));
+        assertThat(fees()).isEqualTo(FEES + 100 - (800 - 92));
     }
 
     @Test

@@ -36,7 +36,7 @@ class FollowUpWorkTest {
         send.index(PERPETUAL, 100);
         exchange.expectAsks(PERPETUAL, level(100, 110));
         late.sells(1).stop(96).at(110);
-        late.isRefused(RejectReason.WouldTrigger);
+        late.hears("accepted #1: Sell 1 at 110"); // It waits, since 95 came before it.
         exchange.goOnBesideACopy();
 
         for (int proceeds = 0; proceeds < 10; proceeds++) {

@@ -68,14 +68,14 @@ class HighLeverageTest {
     }
 
     @Test
-    void aStopLossBelowInitialMarginSpendsTheMaintenanceMarginThatItFrees() {
+    void aStopLossBelowInitialMarginCanSpendAllTheEquityOfItsPosition() {
         alice.buys(COIN).at(MARK);
         alice.sells(COIN).reduceOnly().stop(5_950_000).atMarket();
         maker.buys(COIN).at(5_926_000);
 
         send.index(PERPETUAL, 5_950_000);
 
-        alice.hears("triggered #2: 10000 at 5920250, refusal 0", "filled #2: 10000 at 5926000 as Taker, 0 open, fee 0");
+        alice.hears("triggered #2: 10000 at 5900000, refusal 0", "filled #2: 10000 at 5926000 as Taker, 0 open, fee 0");
         alice.has(DOLLARS, 260 * USD, 0);
     }
 

@@ -83,9 +83,14 @@ class KnownAttacksTest {
         loser.on(OTHER_PERPETUAL).buys(10 * COIN).at(MARK);
         exchange.jump(OTHER_PERPETUAL, 4_000_000);
         maker.on(OTHER_PERPETUAL).buys(10 * COIN).at(4_000_000);
+        // A profit keeps it from being liquidated by the delisting, and is gone when the book opens.
+        send.setStatus(PERPETUAL, InstrumentStatus.Halted);
+        exchange.jump(PERPETUAL, 7_000_000);
         send.setStatus(OTHER_PERPETUAL, InstrumentStatus.Delisted);
         send.tick();
         send.tick();
+        exchange.jump(PERPETUAL, MARK);
+        send.setStatus(PERPETUAL, InstrumentStatus.Open);
 
         maker.buys(10 * COIN).at(6_100_000);
 

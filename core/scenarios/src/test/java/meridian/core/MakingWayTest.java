@@ -137,9 +137,9 @@ class MakingWayTest {
     @Test
     void aStopThatIsRefusedShrinksNothing() {
         alice.sells(1_000).at(110);
-        alice.sells(400).reduceOnly().stop(98).at(50);
+        alice.sells(400).reduceOnly().takeProfit(102).at(50);
 
-        send.index(PERPETUAL, 98);
+        send.index(PERPETUAL, 102);
 
         exchange.expectAsks(PERPETUAL, level(1_000, 110));
         alice.has(DOLLARS, 100_000, 0);

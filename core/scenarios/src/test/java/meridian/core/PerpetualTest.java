@@ -63,7 +63,7 @@ class PerpetualTest {
         alice.isRefused(RejectReason.InsufficientMargin);
 
         alice.sells(100).atMarket();
-        alice.hears("accepted #3: Sell 100 at 90", "filled #3: 100 at 92 as Taker, 0 open, fee 0");
+        alice.hears("accepted #3: Sell 100 at 89", "filled #3: 100 at 92 as Taker, 0 open, fee 0");
     }
 
     @Test

@@ -115,7 +115,11 @@ class StopsTest {
         alice.hears("cancelled #4: 6 ReduceOnly", "triggered #2: 6 at 98, refusal 0");
 
         alice.sells(1).at(110);
-        alice.hears("accepted #5: Sell 1 at 110", "replaced #2: 5 open at 98, kept place Yes");
+        alice.isRefused(RejectReason.WouldNotReduce, 0, 1);
+
+        alice.sells(1).with(TimeInForce.ImmediateOrCancel).at(110);
+        alice.hears(
+                "accepted #6: Sell 1 at 110", "replaced #2: 5 open at 98, kept place Yes", "cancelled #6: 1 Unfilled");
     }
 
     @Test
@@ -336,10 +340,10 @@ class StopsTest {
     void aStopThatIsRefusedDisplacesNothing() throws IOException {
         alice.sells(4).at(110);
         alice.sells(6).reduceOnly().at(111);
-        alice.sells(10).reduceOnly().stop(98).at(50);
+        alice.sells(10).reduceOnly().takeProfit(102).at(50);
         exchange.goOnBesideACopy();
 
-        send.index(PERPETUAL, 98);
+        send.index(PERPETUAL, 102);
 
         alice.hears(
                 "triggered #4: 10 at 50, refusal " + RejectReason.OutsidePriceBand.value(),
@@ -351,10 +355,10 @@ class StopsTest {
     @Test
     void aCancelJustBeforeARefusalIsForTheStopBeforeIt() {
         alice.sells(10).reduceOnly().at(110);
-        alice.sells(10).stop(99).at(105);
-        alice.sells(10).reduceOnly().stop(98).at(50);
+        alice.sells(10).takeProfit(101).at(105);
+        alice.sells(10).reduceOnly().takeProfit(102).at(50);
 
-        send.index(PERPETUAL, 98);
+        send.index(PERPETUAL, 102);
 
         alice.hears(
                 "triggered #3: 10 at 105, refusal 0",
@@ -402,8 +406,8 @@ class StopsTest {
         send.index(PERPETUAL, 98);
         exchange.expectAsks(PERPETUAL, level(5, 98), level(5, 99));
 
-        alice.sells(1).at(105);
-        exchange.expectAsks(PERPETUAL, level(5, 98), level(4, 99), level(1, 105));
+        alice.sells(1).with(TimeInForce.ImmediateOrCancel).at(105);
+        exchange.expectAsks(PERPETUAL, level(5, 98), level(4, 99));
     }
 
     @Test
@@ -450,9 +454,9 @@ class StopsTest {
     @Test
     void aStopThatIsRefusedLeavesItsPartner() {
         long profit = alice.sells(10).reduceOnly().at(110);
-        alice.sells(10).reduceOnly().stop(98).pairedWith(profit).at(50);
+        alice.sells(10).reduceOnly().takeProfit(102).pairedWith(profit).at(50);
 
-        send.index(PERPETUAL, 98);
+        send.index(PERPETUAL, 102);
 
         alice.hears(
                 "triggered #3: 10 at 50, refusal " + RejectReason.OutsidePriceBand.value(),
@@ -478,10 +482,10 @@ class StopsTest {
 
     @Test
     void aPartnerThatWaitsHasItsOwnTurnAfterTheRefusal() {
-        long first = alice.sells(10).reduceOnly().stop(99).at(50);
-        alice.sells(10).reduceOnly().stop(98).pairedWith(first).at(98);
+        long first = alice.sells(10).reduceOnly().takeProfit(101).at(50);
+        alice.sells(10).reduceOnly().takeProfit(102).pairedWith(first).at(98);
 
-        send.index(PERPETUAL, 98);
+        send.index(PERPETUAL, 102);
 
         exchange.expectAsks(PERPETUAL, level(10, 98));
     }

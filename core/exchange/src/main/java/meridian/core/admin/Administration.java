@@ -36,6 +36,6 @@ public record Administration(
                 new BackstopTerms(state, margin, trading.cover(), trading.accountUpdates(), output.responses().breach),
                 new Control(state, members),
                 new RuleSwitch(state, trading.cancels(), output.feed()),
-                new VersionSwitch(state));
+                new VersionSwitch(state, margin.isolated.own));
     }
 }

@@ -14,6 +14,7 @@ import meridian.core.state.Transfers;
 import meridian.core.trading.AccountUpdates;
 import meridian.core.trading.Busts;
 import meridian.core.trading.Cover;
+import meridian.core.trading.Gathering;
 import meridian.core.trading.Margin;
 import meridian.core.trading.Repayment;
 import meridian.core.trading.Trading;
@@ -34,6 +35,7 @@ public final class Corrections {
     private final Margin margin;
     private final Cover cover;
     private final Busts busts;
+    private final Gathering gathering;
     private final AccountUpdates updates;
     private final Breach breach;
     private final Account account;
@@ -43,6 +45,7 @@ public final class Corrections {
         this.margin = margin;
         this.cover = trading.cover();
         this.busts = trading.busts();
+        this.gathering = trading.gathering();
         this.updates = trading.accountUpdates();
         this.breach = breach;
         this.account = new Account(state.accounts);
@@ -71,11 +74,13 @@ public final class Corrections {
         if (asset == MARGIN_ASSET && margin.isUnpriced(deposit.accountId())) {
             return RejectReason.StaleIndex;
         }
-        Repayment repayment = Repayment.of(margin, account.moveTo(deposit.accountId()), asset, deposit.amount());
+        Repayment repayment = gathering.forReversal(deposit.accountId(), asset, deposit.amount());
         RejectReason refusal = checkBearable(List.of(repayment), asset, 0);
         if (refusal != null) {
             return refusal;
         }
+        gathering.carryOut(repayment);
+        account.moveTo(deposit.accountId());
         if (repayment.loss() > 0) {
             state.assets.addFees(asset, -repayment.loss());
             updates.credit(account, asset, repayment.loss(), ChangeCause.ReversalLoss, reference);
@@ -99,10 +104,15 @@ public final class Corrections {
         if (refusal != null) {
             return refusal;
         }
-        List<Repayment> repayments = busts.repayments(book, trade);
-        refusal = checkBearable(repayments, book.quoteAsset(), trade.buyerFee() + trade.sellerFee());
+        List<Busts.Party> parties = busts.parties(book, trade);
+        refusal = busts.checkIsNoGift(book, parties, breach);
         if (refusal == null) {
-            busts.carryOut(book, trade, repayments);
+            List<Repayment> repayments =
+                    parties.stream().map(party -> party.repayment).toList();
+            refusal = checkBearable(repayments, book.quoteAsset(), trade.buyerFee() + trade.sellerFee());
+        }
+        if (refusal == null) {
+            busts.carryOut(book, trade, parties);
             remember(sender, number, new Transfer(TransferKind.Bust, 0, 0, 0));
         }
         return refusal;
@@ -159,8 +169,9 @@ public final class Corrections {
         long[] costs = new long[Assets.MAX_ID + 1];
         costs[assetOfFees] = fees;
         for (Repayment each : repayments) {
-            if (each.loss() > 0 && account.moveTo(each.accountId()).openOrders() > 0) {
-                return RejectReason.OrdersOpen;
+            RejectReason refusal = gathering.checkNothingIsHidden(each);
+            if (refusal != null) {
+                return refusal;
             }
             costs[each.asset()] += each.loss();
         }

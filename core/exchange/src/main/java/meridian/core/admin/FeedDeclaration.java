@@ -15,7 +15,7 @@ import meridian.protocol.sbe.SetFeedsDecoder;
 /** The feeds and the quorum that an operator asks for. */
 final class FeedDeclaration {
     /** One feed cannot be checked, and of two that disagree nobody knows which is right. */
-    private static final int FEWEST_SAFE_FEEDS = 3;
+    static final int FEWEST_SAFE_FEEDS = 3;
 
     private final int[] feeds;
     private final int majority;
@@ -55,6 +55,10 @@ final class FeedDeclaration {
 
     void applyTo(int instrumentId, FeedPrices prices) {
         prices.declare(instrumentId, feeds, quorum);
+    }
+
+    boolean isEmpty() {
+        return feeds.length == 0;
     }
 
     private static int[] named(IntUnaryOperator inPlace) {

@@ -162,6 +162,8 @@ public final class Markets {
         }
         if (refusal == null) {
             feeds.applyTo(instrument.id(), state.feedPrices);
+            // One or two pass a front end only on a venue for tests.
+            instrument.setTooFewFeeds(instrument.isPerpetual() && feeds.isEmpty() && state.version.active() >= 7);
         }
         return refusal;
     }

@@ -1,10 +1,12 @@
 package meridian.core.admin;
 
 import java.util.stream.IntStream;
+import meridian.core.state.Instrument;
 import meridian.core.state.Nodes;
 import meridian.core.state.Order;
 import meridian.core.state.State;
 import meridian.core.state.Version;
+import meridian.core.trading.OwnMargins;
 import meridian.protocol.sbe.FinaliseVersionDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SetVersionDecoder;
@@ -14,8 +16,10 @@ import meridian.protocol.version.ClusterVersions;
 public final class VersionSwitch {
     private final State state;
     private final Version version;
+    private final OwnMargins ownMargins;
 
-    public VersionSwitch(State state) {
+    public VersionSwitch(State state, OwnMargins ownMargins) {
+        this.ownMargins = ownMargins;
         this.state = state;
         this.version = state.version;
     }
@@ -33,13 +37,34 @@ public final class VersionSwitch {
             return RejectReason.VersionInUse;
         }
         if (wanted != version.active()) {
+            int before = version.active();
             version.activate(wanted, state.venue.sequence());
-            state.releasedStops.clear();
-            state.deleveragingLines.clear();
+            if (Math.max(before, wanted) < 7) {
+                state.releasedStops.clear();
+                state.deleveragingLines.clear();
+            } else if (Math.min(before, wanted) < 7) {
+                crossVersionSeven(wanted >= 7);
+            }
             state.passing.clearFor(version);
         }
         version.setRollingBack(false);
         return null;
+    }
+
+    /** The mends of version 7 hold at once, also for the positions, stops and books that are there already. */
+    private void crossVersionSeven(boolean enters) {
+        if (enters) {
+            ownMargins.divideEveryPool();
+            state.stops.findWholeOnes();
+        } else {
+            state.losses.clear();
+        }
+        state.choices.forEachIsolatedPool(state.choices::announce);
+        state.instruments.forEach(id -> {
+            Instrument book = state.instruments.listed(id);
+            book.setTooFewFeeds(
+                    enters && book.isPerpetual() && state.feedPrices.count(id) < FeedDeclaration.FEWEST_SAFE_FEEDS);
+        });
     }
 
     /** It winds down what version 4 has added, which any later version can keep on its way back. */

@@ -9,13 +9,15 @@ import org.agrona.collections.IntArrayList;
 
 /** The stops that belong to an order or a position, and those orders. Fills only change their stages, and a review does the rest. */
 public final class AttachedOrders extends OrderAttribute {
-    /** A parent is dormant until it has opened its position, and then armed. The last two do not outlast a record. */
+    /** A parent is dormant until it has opened its position, and then armed. The last three do not outlast a record. */
     public enum Stage {
         UNCLAIMED,
         DORMANT,
         ARMED,
         DUE,
-        ENDED
+        ENDED,
+        /** A parent that has lost one of its stops. */
+        EXPOSED
     }
 
     private static final Stage[] STAGES = Stage.values();
@@ -97,6 +99,16 @@ public final class AttachedOrders extends OrderAttribute {
             hasChanged |= stage(row) != stage;
         }
         if (hasChanged) {
+            reviewLater(order);
+        }
+    }
+
+    /** For an order that the venue is cancelling. If it is a stop, its parent must not go on without it. */
+    public void onTakenAway(Order order) {
+        int row = of(order);
+        int parent = order.isReduceOnly() && stage(row) != Stage.ENDED ? parentOf(row) : NONE;
+        if (parent != NONE && stage(parent) != Stage.ENDED) {
+            setStage(parent, Stage.EXPOSED);
             reviewLater(order);
         }
     }

@@ -66,6 +66,11 @@ public final class BookSide {
         return signed(limit - price) >= 0;
     }
 
+    /** Of two limits, the one that would trade at fewer prices. */
+    public long lessAggressive(long limit, long other) {
+        return reaches(limit, other) ? other : limit;
+    }
+
     /** Whether an order on this side at this price would meet a resting one. */
     public boolean crosses(long price) {
         long best = opposite.bestPrice;

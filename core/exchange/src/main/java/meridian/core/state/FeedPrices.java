@@ -76,6 +76,12 @@ public final class FeedPrices extends DenseTable {
     }
 
     /** Is 0 for a book with no feeds, whose index is set by hand. */
+    public long count(int id) {
+        return IntStream.range(0, PLACES)
+                .filter(place -> exists(id) && session(id, place) != 0)
+                .count();
+    }
+
     public int quorum(int id) {
         return exists(id) ? getInt(id, QUORUM) : 0;
     }

@@ -282,7 +282,8 @@ public final class Footprint extends DenseTable {
                 + TAG_BYTES * get(ROW, MOST_TAGS)
                 + STOP_BYTES * get(ROW, MOST_WAITING)
                 + state.safeguardRows.bytes()
-                + MarginChoices.BYTES * state.choices.highestRow()
+                + state.choices.bytesOfEach() * state.choices.highestRow()
+                + BorneLosses.BYTES * state.losses.count()
                 + REQUEST_END_BYTES * state.requestEnds.highestRow()
                 + ACCOUNT_BYTES * state.accounts.places.count()
                 + SLAB_BYTES * slabs

@@ -34,6 +34,7 @@ public final class Instrument extends Terms {
     private long quorumUntilNanos;
     private byte suspect;
     private byte open;
+    private byte tooFewFeeds;
 
     /** Lets damage to the copies be found. */
     private long sumOfCopies;
@@ -64,6 +65,7 @@ public final class Instrument extends Terms {
         rules = RuleVersions.get(getInt(RULES));
         suspect = (byte) Long.signum(get(SUSPECT_PRICE));
         open = (byte) (status() == InstrumentStatus.Open ? 1 : 0);
+        tooFewFeeds = (byte) get(Instruments.TOO_FEW_FEEDS);
         referencePrice = get(REFERENCE_PRICE);
         fundingIndex = get(FUNDING_INDEX);
         lapseDistance = isPerpetual() ? Arithmetic.bps(referencePrice, maintenanceMarginBps() / 2) : Long.MAX_VALUE;
@@ -73,7 +75,7 @@ public final class Instrument extends Terms {
 
     private long sumOfCopies() {
         long prices = referencePrice + fundingIndex + lapseDistance + liveUntilNanos + quorumUntilNanos;
-        return sumOfTerms() + prices + suspect + open + bids.sum() + asks.sum();
+        return sumOfTerms() + prices + suspect + open + tooFewFeeds + bids.sum() + asks.sum();
     }
 
     boolean copiesMatch() {
@@ -236,6 +238,16 @@ public final class Instrument extends Terms {
         return nowNanos <= quorumUntilNanos;
     }
 
+    /** Whether enough feeds stand behind its index for anybody to take a new risk on it. */
+    public boolean isFedSafely(long nowNanos) {
+        return hasQuorum(nowNanos) && tooFewFeeds == 0;
+    }
+
+    public void setTooFewFeeds(boolean tooFew) {
+        set(Instruments.TOO_FEW_FEEDS, tooFew);
+        refresh();
+    }
+
     void setQuorumUntilNanos(long nanos) {
         set(QUORUM_UNTIL, nanos);
         refresh();
@@ -315,6 +327,15 @@ public final class Instrument extends Terms {
 
     public void setSettledAccounts(int account) {
         set(SETTLED_ACCOUNTS, account);
+    }
+
+    /** Delisting has deleveraged the bankrupt accounts up to this ID. */
+    public int clearedAccounts() {
+        return (int) get(Instruments.CLEARED_ACCOUNTS);
+    }
+
+    public void setClearedAccounts(int account) {
+        set(Instruments.CLEARED_ACCOUNTS, account);
     }
 
     public void finishWindingUp() {

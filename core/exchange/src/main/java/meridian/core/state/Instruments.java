@@ -78,6 +78,8 @@ public final class Instruments extends DenseTable {
     static final Column SETTLED_ACCOUNTS = LAYOUT.unsigned("settledAccounts", Layout.ID_BITS);
     static final Column WOUND_UP = LAYOUT.unsigned("woundUp", Layout.FLAG_BITS);
     static final Column AWAITS_CLOCKS = LAYOUT.unsigned("awaitsClocks", Layout.FLAG_BITS);
+    static final Column CLEARED_ACCOUNTS = LAYOUT.unsigned("clearedAccounts", Layout.ID_BITS);
+    static final Column TOO_FEW_FEEDS = LAYOUT.unsigned("tooFewFeeds", Layout.FLAG_BITS);
 
     static final Column DRIFT = LAYOUT.derived("drift", Long.SIZE);
     static final Column QUORUM_UNTIL = LAYOUT.derived("quorumUntilNanos", Long.SIZE);

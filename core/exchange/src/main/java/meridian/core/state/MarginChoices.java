@@ -24,11 +24,13 @@ public final class MarginChoices extends KeyedTable {
     public static final long NO_LIMIT = -1;
 
     /** With its entry in the index, and what a risk replica keeps of its pool. */
-    static final long BYTES = 160;
+    static final long BYTES = 224;
+
+    static final long BYTES_BEFORE_VERSION_SEVEN = 160;
 
     private static final int MOST = 8_000_000;
 
-    private static final Layout LAYOUT = Layout.chained("marginChoice", 8);
+    private static final Layout LAYOUT = Layout.chained("marginChoice", 16);
     private static final Column MARGIN = LAYOUT.number("margin");
     private static final Column HOLDS = LAYOUT.number("holds");
     private static final Column MADE = LAYOUT.unsigned("made", Layout.FLAG_BITS);
@@ -47,10 +49,19 @@ public final class MarginChoices extends KeyedTable {
 
     private static final Column ALL_MARGINS = LAYOUT.derived("allMargins", Long.SIZE);
 
+    // From version 7, the parts of the margin that are the position's and the orders'.
+    private static final Column OWN = LAYOUT.number("own");
+    private static final Column RESERVE = LAYOUT.number("reserve");
+    /** Of the plain buys, and of the plain sells, at their reserved marks. */
+    private static final Column[] WORTH = {
+        LAYOUT.derived("worthOfBuys", Long.SIZE), LAYOUT.derived("worthOfSells", Long.SIZE)
+    };
+
     public final StirredPools stirred;
 
     private final State state;
     private final Account owner;
+    private int limits;
 
     MarginChoices(Store store, State state) {
         super(store, LAYOUT);
@@ -58,6 +69,7 @@ public final class MarginChoices extends KeyedTable {
         this.state = state;
         this.owner = new Account(state.accounts);
         allocate(NONE);
+        state.passing.add(this, OWN, RESERVE);
     }
 
     /** The least rate of initial margin that a leverage in hundredths allows. */
@@ -112,7 +124,11 @@ public final class MarginChoices extends KeyedTable {
     /** Whether there is memory for what {@link #make} would add. */
     public boolean fits(int account, int book) {
         int more = (hasAny(account) ? 0 : 1) + (book != USUAL && rowOf(account, book) == NONE ? 1 : 0);
-        return more == 0 || (highestRow() + more <= MOST && state.footprint.fitsExtra(BYTES * more));
+        return more == 0 || (highestRow() + more <= MOST && state.footprint.fitsExtra(bytesOfEach() * more));
+    }
+
+    long bytesOfEach() {
+        return state.version.active() >= 7 ? BYTES : BYTES_BEFORE_VERSION_SEVEN;
     }
 
     /** Returns the account's choice for that book, which is new if it had none. */
@@ -143,7 +159,13 @@ public final class MarginChoices extends KeyedTable {
     }
 
     public void setPositionLimit(int row, long limit) {
+        limits += (limit == NO_LIMIT ? 0 : 1) - (is(row, BARRED_FROM) ? 1 : 0);
         set(row, BARRED_FROM, limit + 1);
+    }
+
+    /** On the whole venue. */
+    public boolean haveAnyLimit() {
+        return limits > 0;
     }
 
     /** The most to which an order may take the account's position and orders on one side. */
@@ -162,8 +184,51 @@ public final class MarginChoices extends KeyedTable {
         return get(pool, HOLDS);
     }
 
+    /** What the position can lose. */
     public long cash(int pool) {
-        return Math.subtractExact(margin(pool), holds(pool));
+        long money = Math.subtractExact(margin(pool), holds(pool));
+        return state.version.active() >= 7 ? Math.min(own(pool), money - reserve(pool)) : money;
+    }
+
+    public long own(int pool) {
+        return get(pool, OWN);
+    }
+
+    public void setOwn(int pool, long own) {
+        set(pool, OWN, own);
+    }
+
+    public long reserve(int pool) {
+        return get(pool, RESERVE);
+    }
+
+    public void setReserve(int pool, long reserve) {
+        set(pool, RESERVE, reserve);
+    }
+
+    public long worth(int pool, BookSide side) {
+        return get(pool, WORTH[side.sells()]);
+    }
+
+    void addWorth(int pool, BookSide side, long change) {
+        add(pool, WORTH[side.sells()], change);
+    }
+
+    /** As {@link #moveTo}, for money that is the position's. */
+    public void moveToPosition(int pool, long amount) {
+        moveTo(pool, amount);
+        if (state.version.active() >= 7) {
+            add(pool, OWN, amount);
+        }
+    }
+
+    /** In no order that may reach an output. */
+    public void forEachIsolatedPool(IntConsumer visitor) {
+        for (int row = 1; row <= highestRow(); row++) {
+            if (isIsolated(check(row)) && book(row) != USUAL) {
+                visitor.accept(row);
+            }
+        }
     }
 
     /** Of all the account's isolated pools together. */
@@ -236,6 +301,7 @@ public final class MarginChoices extends KeyedTable {
     protected void derive(int row) {
         owner.moveTo(account(row)).setChoosesMargin();
         add(rowOf(account(row), USUAL), ALL_MARGINS, margin(row));
+        limits += is(row, BARRED_FROM) ? 1 : 0;
     }
 
     @Override

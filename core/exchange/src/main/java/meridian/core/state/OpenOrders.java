@@ -95,6 +95,12 @@ public final class OpenOrders {
         }
     }
 
+    void removeIfReducing(Ticket ticket) {
+        if (isReducing(ticket.order)) {
+            reduceOnly.remove(ticket.account, ticket.order);
+        }
+    }
+
     /** Whether it can be trimmed. A released stop joins that ring out of turn, which does no harm: a {@link Selection} sorts it. */
     private static boolean isReducing(Order order) {
         return order.isReduceOnly() && order.mayRest() && !order.isWaiting();
@@ -110,9 +116,7 @@ public final class OpenOrders {
             quotesBySession.remove(ticket.account, order);
             countQuotes(ticket, -1);
         }
-        if (isReducing(order)) {
-            reduceOnly.remove(ticket.account, order);
-        }
+        removeIfReducing(ticket);
         if (order.display() != 0) {
             removeIceberg(ticket.instrument(), order.row());
         }

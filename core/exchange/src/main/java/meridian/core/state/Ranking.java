@@ -1,6 +1,7 @@
 package meridian.core.state;
 
 import java.util.function.Predicate;
+import meridian.core.store.Table;
 
 /**
  * Some of an account's resting orders on one side, in the order in which it can best do without them: stop-losses last, and
@@ -26,7 +27,7 @@ public final class Ranking {
     private boolean seeksReduceOnly;
     private long reducing;
     private long plain;
-    private boolean hasStopLoss;
+    private long stopLosses;
 
     public Ranking(State state) {
         this.state = state;
@@ -41,9 +42,16 @@ public final class Ranking {
         seeksReduceOnly = true;
         reducing = 0;
         plain = 0;
-        hasStopLoss = false;
+        stopLosses = 0;
         state.openOrders.selectReduceOnly(account, side.instrument.id(), selection.of(isSought));
         selection.close();
+    }
+
+    /** The open quantity of the reduce-only ones. It ranks nothing. */
+    public long stopLossesOf(Account account, BookSide side) {
+        begin(account, side, Table.NONE);
+        selection.discard();
+        return stopLosses;
     }
 
     /** Returns how many orders it has looked at. */
@@ -79,7 +87,7 @@ public final class Ranking {
     }
 
     public boolean hasStopLoss() {
-        return hasStopLoss;
+        return stopLosses > 0;
     }
 
     public boolean isEmpty() {
@@ -100,7 +108,7 @@ public final class Ranking {
         }
         reducing += seeksReduceOnly ? offered.open() : 0;
         plain += seeksReduceOnly ? 0 : offered.open();
-        hasStopLoss |= state.releasedStops.isStopLoss(offered);
+        stopLosses += state.releasedStops.isStopLoss(offered) ? offered.open() : 0;
         return true;
     }
 }

@@ -27,6 +27,12 @@ public final class ReleasedStops extends OrderAttribute {
         }
     }
 
+    void remove(Order order) {
+        if (order.has(this)) {
+            detach(order);
+        }
+    }
+
     public boolean isStopLoss(Order order) {
         return order.has(this) && is(of(order), STOP_LOSS);
     }
@@ -36,7 +42,7 @@ public final class ReleasedStops extends OrderAttribute {
         return order.has(this) || order.id() < state.version.changedAt();
     }
 
-    /** For a change of version, which every open order is older than. */
+    /** For a change between versions before 7, which every open order is older than. */
     public void clear() {
         forEach(row -> detach(state.orders, orderRow(row)));
     }

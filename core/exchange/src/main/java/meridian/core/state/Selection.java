@@ -61,6 +61,12 @@ public final class Selection {
         return oldest.values[taken++];
     }
 
+    /** For a closed selection whose other orders are not wanted after all. */
+    public void discard() {
+        kept.clear();
+        taken = oldest.size;
+    }
+
     private void keepWanted() {
         table.touch(offered);
 

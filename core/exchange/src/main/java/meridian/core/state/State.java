@@ -28,6 +28,7 @@ public final class State {
     public final Accounts accounts = store.add(new Accounts(store));
     public final MarginChoices choices = store.add(new MarginChoices(store, this));
     public final FeeTiers feeTiers = store.add(new FeeTiers(store));
+    public final BorneLosses losses = store.add(new BorneLosses(this));
     public final Backstops backstops = store.add(new Backstops(store));
     public final SubAccounts subAccounts = store.add(new SubAccounts(store, passing));
     public final Sessions sessions = store.add(new Sessions(store));
@@ -50,7 +51,7 @@ public final class State {
     public final StopQueues stopQueues = store.add(new StopQueues(store, looseEnds));
     // Each OrderAttribute comes here, before the orders.
     public final AttachedOrders attached = store.add(new AttachedOrders(this));
-    public final Stops stops = store.add(new Stops(store, orderAttributes, stopQueues, attached));
+    public final Stops stops = store.add(new Stops(this));
     public final Pairs pairs = store.add(new Pairs(store, orderAttributes));
     public final Expiries expiries = store.add(new Expiries(this));
     public final ReleasedStops releasedStops = store.add(new ReleasedStops(this));
@@ -90,9 +91,10 @@ public final class State {
         version = store.add(new Version(store, known, passing));
         instruments.followStatuses(book -> {
             auctions.onNewStatus(book);
+            stops.onNewStatus(book);
             stopQueues.lookAt(book);
         });
-        passing.add(instruments, Instruments.LAST_TRADE);
+        passing.add(instruments, Instruments.LAST_TRADE, Instruments.CLEARED_ACCOUNTS, Instruments.TOO_FEW_FEEDS);
         version.follow(() -> instruments.onVersion(version.active()));
         version.follow(() -> footprint.onVersion(version.active()));
         rejectedRecords = store.add(new RejectedRecords(store));

@@ -15,7 +15,7 @@ import meridian.protocol.sbe.TriggerSource;
  * reached, so triggering any number of them changes one figure. Queues are numbered through all books, in the order of releasing.
  */
 public final class StopQueues extends DenseTable {
-    private static final int PER_BOOK = 4;
+    static final int PER_BOOK = 4;
     private static final int RISING = 1;
     private static final int BY_LAST_TRADE = 2;
 
@@ -58,7 +58,7 @@ public final class StopQueues extends DenseTable {
         }
     }
 
-    public long extreme(Instrument book, int queue) {
+    long extreme(Instrument book, int queue) {
         long kept = withTriggered.get(book.id()) ? figure(EXTREME, queue) : 0;
         return kept != 0 ? kept : source(book, queue);
     }
@@ -66,6 +66,10 @@ public final class StopQueues extends DenseTable {
     /** For a queue that has an order with this trigger. */
     public boolean hasTriggered(int queue, long trigger) {
         return reaches(queue, figure(EXTREME, queue), trigger);
+    }
+
+    boolean hasTriggered(int queue) {
+        return withTriggered.get(queue / PER_BOOK) && figure(EXTREME, queue) != 0;
     }
 
     /** The lowest ID, from this one on, of a book that has a triggered order, or 0. */
@@ -151,7 +155,7 @@ public final class StopQueues extends DenseTable {
         return any != 0;
     }
 
-    private static long source(Instrument book, int queue) {
+    static long source(Instrument book, int queue) {
         return (queue & BY_LAST_TRADE) != 0 ? book.lastTrade() : book.referencePrice();
     }
 }

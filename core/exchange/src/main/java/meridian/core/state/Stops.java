@@ -4,7 +4,6 @@ import meridian.core.store.Column;
 import meridian.core.store.Layout;
 import meridian.core.store.RowHeaps;
 import meridian.core.store.SortedRows;
-import meridian.core.store.Store;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TriggerKind;
 import meridian.protocol.sbe.TriggerSource;
@@ -20,6 +19,13 @@ public final class Stops extends OrderAttribute {
 
     private static final Column KIND = LAYOUT.unsigned("triggerKind", Layout.ENUM_BITS);
     private static final Column SOURCE = LAYOUT.unsigned("triggerSource", Layout.FLAG_BITS);
+    /** It closes the whole position, even one that the book did not allow when it was accepted. */
+    private static final Column WHOLE = LAYOUT.unsigned("whole", Layout.FLAG_BITS);
+    /** It has triggered and left its queue, whose extreme can then begin afresh for stops that are younger than that price. */
+    private static final Column FIXED = LAYOUT.unsigned("fixed", Layout.FLAG_BITS);
+    /** A fixed one that has been released, and has used up its meetings. */
+    private static final Column UNFINISHED = LAYOUT.unsigned("unfinished", Layout.FLAG_BITS);
+
     /** Its {@link StopQueues queue}, and then how far the price must go. */
     private static final Column RANK = LAYOUT.derived("rank", Long.SIZE);
 
@@ -33,6 +39,13 @@ public final class Stops extends OrderAttribute {
     /** Above any price. A stop that is not armed has it for its place, in the queue that rises by the mark. */
     private static final long OUT_OF_REACH = TRIGGER.ones();
 
+    /** Added to a queue's number in the rank of a fixed stop. */
+    private static final int FIXED_QUEUES = StopQueues.PER_BOOK * (Instruments.MAX_ID + 1);
+
+    /** In place of a book, in the counts. */
+    private static final int REDUCING_IN_CROSS_POOL = 0;
+
+    private final State state;
     private final RowHeaps runs = new RowHeaps(this, TRIGGER, HEAP_CHILD, HEAP_NEXT, HEAP_PREVIOUS);
     private final SortedRows sorted = new SortedRows(this, RANK, EARLIER, LATER);
     private final StopQueues queues;
@@ -42,23 +55,43 @@ public final class Stops extends OrderAttribute {
     private final AttachedOrders attached;
 
     private int trailing;
+    private int fixed;
 
-    Stops(Store store, OrderAttributes all, StopQueues queues, AttachedOrders attached) {
-        super(store, all, LAYOUT, ORDER_ROW);
-        this.queues = queues;
-        this.attached = attached;
-        this.peaks = store.add(new Peaks(store));
-        this.counts = store.add(new StopCounts(store));
+    Stops(State state) {
+        super(state.store, state.orderAttributes, LAYOUT, ORDER_ROW);
+        this.state = state;
+        this.queues = state.stopQueues;
+        this.attached = state.attached;
+        this.peaks = state.store.add(new Peaks(state.store));
+        this.counts = state.store.add(new StopCounts(state.store));
+        state.passing.add(this, WHOLE);
     }
 
     /** Makes a new order wait with that quantity, and gives it a row. A trailing one needs {@link #beginTrail} first. */
     public void add(Order order, long quantity, TriggerKind kind, TriggerSource source, long trigger) {
+        if (kind != TriggerKind.Trailing && attached.isArmed(order)) {
+            beforeJoining(StopQueues.queue(order.instrument(), order.side(), kind, source), trigger);
+        }
+        set(describe(order, kind, source, trigger), WHOLE, isForWholePosition(order, quantity));
+        order.takeRow();
+        save(order, quantity);
+    }
+
+    /** For a released order, which has its row. It is the next to be released on its book. */
+    void addUnfinished(Order order, long quantity, TriggerKind kind, TriggerSource source, long trigger) {
+        int row = describe(order, kind == TriggerKind.Trailing ? TriggerKind.Stop : kind, source, trigger);
+        set(row, FIXED, true);
+        set(row, UNFINISHED, true);
+        onPlaced(row, order);
+        save(order, quantity);
+    }
+
+    private int describe(Order order, TriggerKind kind, TriggerSource source, long trigger) {
         int row = attach(order);
         set(row, KIND, kind.value());
         set(row, SOURCE, source.value());
         set(row, TRIGGER, trigger);
-        order.takeRow();
-        save(order, quantity);
+        return row;
     }
 
     /** For an order that has not triggered, and has its new price. */
@@ -66,8 +99,14 @@ public final class Stops extends OrderAttribute {
         int row = of(order);
         if (!trails(row)) {
             leaveQueue(row, order);
+            if (attached.isArmed(order)) {
+                beforeJoining(queue(order), trigger);
+            }
             set(row, TRIGGER, trigger);
             onPlaced(row, order);
+        }
+        if (quantity != order.open()) {
+            set(row, WHOLE, isForWholePosition(order, quantity));
         }
         save(order, quantity);
     }
@@ -76,17 +115,114 @@ public final class Stops extends OrderAttribute {
     public void arm(Order order) {
         int row = of(order);
         dequeue(row);
+        beforeJoining(queue(order), get(row, TRIGGER));
         enqueue(row, queue(order), get(row, TRIGGER));
+    }
+
+    /** The price that must not reach a new stop of that queue. */
+    public long judgingPrice(Instrument book, int queue) {
+        return state.version.active() >= 7 ? StopQueues.source(book, queue) : queues.extreme(book, queue);
+    }
+
+    public boolean isWhole(Order order) {
+        return is(of(order), WHOLE);
+    }
+
+    public boolean isUnfinished(Order order) {
+        return is(of(order), UNFINISHED);
+    }
+
+    /** For the start of version 7. */
+    public void findWholeOnes() {
+        Order order = new Order(state.orders);
+        forEach(row -> set(row, WHOLE, isForWholePosition(order.moveTo(orderRow(row)), order.open())));
+    }
+
+    /** Traders say so by giving it the book's largest quantity. */
+    private boolean isForWholePosition(Order order, long quantity) {
+        Instrument book = state.instruments.listed(order.instrument());
+        return order.isReduceOnly() && quantity > book.maxQuantity() - book.lotSize() && state.version.active() >= 7;
+    }
+
+    /** The lowest ID, from this one on, of a book that has a fixed order, or 0. */
+    public int nextWithFixed(int fromBook) {
+        int row = fixed == 0 ? NONE : firstFixedFrom(fromBook);
+        return row == NONE ? 0 : bookOfFixed(row);
+    }
+
+    /** The row of the book's next order to be released or cancelled. It must have one. */
+    public int nextOrder(int book) {
+        return orderRow(nextWithFixed(book) == book ? firstFixedFrom(book) : first(queues.firstQueue(book)));
+    }
+
+    /** A book that stops trading judges its stops afresh when it opens. */
+    void onNewStatus(Instrument book) {
+        int row = book.isOpen() || fixed == 0 ? NONE : firstFixedFrom(book.id());
+        for (int next; row != NONE && bookOfFixed(row) == book.id(); row = next) {
+            next = sorted.after(row);
+            if (!is(row, UNFINISHED)) {
+                removeFixed(row);
+                set(row, FIXED, false);
+                enqueue(row, queueOf(row) - FIXED_QUEUES, get(row, TRIGGER));
+            }
+        }
+    }
+
+    /** A price that has come and gone must not trigger a stop that was not there for it. */
+    private void beforeJoining(int queue, long trigger) {
+        if (state.version.active() >= 7 && queues.hasTriggered(queue) && queues.hasTriggered(queue, trigger)) {
+            Instrument book = state.instruments.listed(queue / StopQueues.PER_BOOK);
+            if (!StopQueues.reaches(queue, StopQueues.source(book, queue), trigger)) {
+                fixTriggered(queue);
+            }
+        }
+    }
+
+    /** Each stop is fixed at most once while its book is open, and that takes a small part of the time of its release. */
+    private void fixTriggered(int queue) {
+        while (queues.hasTriggered(queue)) {
+            int row = first(queue);
+            long trigger = queuedAt(row);
+            if (trails(row)) {
+                leaveRun(row, queue);
+                set(row, KIND, TriggerKind.Stop.value());
+                set(row, TRIGGER, trigger);
+            } else {
+                dequeue(row);
+            }
+            set(row, FIXED, true);
+            addFixed(row, queue);
+        }
+    }
+
+    private void addFixed(int row, int queue) {
+        set(row, RANK, rank(FIXED_QUEUES + queue, get(row, TRIGGER)));
+        sorted.add(row);
+        fixed++;
+    }
+
+    private void removeFixed(int row) {
+        sorted.remove(row);
+        fixed--;
+    }
+
+    private int firstFixedFrom(int book) {
+        return sorted.firstFrom(firstRank(FIXED_QUEUES + StopQueues.PER_BOOK * book));
+    }
+
+    private int bookOfFixed(int row) {
+        return (queueOf(row) - FIXED_QUEUES) / StopQueues.PER_BOOK;
     }
 
     /** The peak with which a new trailing stop would begin. */
     public long firstPeak(Instrument book, int queue) {
-        long extreme = queues.extreme(book, queue);
+        long price = judgingPrice(book, queue);
         int newest = peaks.newest(queue);
-        return newest != NONE && isAsGood(queue, extreme, peaks.price(newest)) ? peaks.price(newest) : extreme;
+        return newest != NONE && isAsGood(queue, price, peaks.price(newest)) ? peaks.price(newest) : price;
     }
 
-    public void beginTrail(Order order, int queue, long peak) {
+    public void beginTrail(Order order, int queue, long peak, long distance) {
+        beforeJoining(queue, triggerBehind(queue, peak, distance));
         int newest = peaks.newest(queue);
         if (newest == NONE || peaks.price(newest) != peak) {
             peaks.begin(queue, order.id(), peak);
@@ -118,7 +254,8 @@ public final class Stops extends OrderAttribute {
     }
 
     public boolean hasTriggered(Order order) {
-        return attached.isArmed(order) && queues.hasTriggered(queue(order), presentTrigger(order));
+        return is(of(order), FIXED)
+                || (attached.isArmed(order) && queues.hasTriggered(queue(order), presentTrigger(order)));
     }
 
     /** The order keeps its row, and is an incoming one from now on. */
@@ -149,9 +286,9 @@ public final class Stops extends OrderAttribute {
         return counts.of(account, instrument);
     }
 
-    /** The row of the first order of a queue that has one. */
-    public int firstOrder(int queue) {
-        return orderRow(first(queue));
+    /** How many of the account's are reduce-only and on books that it does not isolate. */
+    public int reducingInCrossPool(int account) {
+        return counts.of(account, REDUCING_IN_CROSS_POOL);
     }
 
     @Override
@@ -162,8 +299,10 @@ public final class Stops extends OrderAttribute {
     @Override
     protected void onPlaced(int row, Order order) {
         super.onPlaced(row, order);
-        counts.add(order.account(), order.instrument(), 1);
-        if (trails(row)) {
+        count(order, 1);
+        if (is(row, FIXED)) {
+            addFixed(row, queue(order));
+        } else if (trails(row)) {
             trailing++;
             int run = peaks.runOf(queue(order), order.id());
             setNearest(run, queue(order), runs.meld(peaks.nearest(run), row));
@@ -178,16 +317,29 @@ public final class Stops extends OrderAttribute {
     }
 
     private void leaveQueue(int row, Order order) {
-        counts.add(order.account(), order.instrument(), -1);
-        if (trails(row)) {
-            trailing--;
-            int run = peaks.runOf(queue(order), order.id());
-            setNearest(run, queue(order), runs.remove(peaks.nearest(run), row));
-            if (peaks.nearest(run) == NONE) {
-                peaks.end(run);
-            }
+        count(order, -1);
+        if (is(row, FIXED)) {
+            removeFixed(row);
+        } else if (trails(row)) {
+            leaveRun(row, queue(order));
         } else {
             dequeue(row);
+        }
+    }
+
+    private void leaveRun(int row, int queue) {
+        trailing--;
+        int run = peaks.runOf(queue, key(row));
+        setNearest(run, queue, runs.remove(peaks.nearest(run), row));
+        if (peaks.nearest(run) == NONE) {
+            peaks.end(run);
+        }
+    }
+
+    private void count(Order order, int change) {
+        counts.add(order.account(), order.instrument(), change);
+        if (order.isReduceOnly() && state.choices.poolOf(order.account(), order.instrument()) == MarginChoices.CROSS) {
+            counts.add(order.account(), REDUCING_IN_CROSS_POOL, change);
         }
     }
 
@@ -206,12 +358,13 @@ public final class Stops extends OrderAttribute {
     private void followMark(Instrument perpetual, Side side) {
         int queue = StopQueues.queue(perpetual.id(), side, TriggerKind.Stop, TriggerSource.Mark);
         long mark = perpetual.referencePrice();
-        int run = peaks.newest(queue);
-        if (run == NONE
-                || isAsGood(queue, peaks.price(run), mark)
-                || queues.hasTriggered(queue, queues.nearest(queue))) {
+        if (state.version.active() >= 7 && movesAPeak(queue, mark)) {
+            fixTriggered(queue);
+        }
+        if (!movesAPeak(queue, mark) || queues.hasTriggered(queue)) {
             return;
         }
+        int run = peaks.newest(queue);
         int heap = takeOut(run);
         for (int older; (older = peaks.before(run)) != NONE && isAsGood(queue, mark, peaks.price(older)); run = older) {
             peaks.end(run);
@@ -219,6 +372,11 @@ public final class Stops extends OrderAttribute {
         }
         peaks.setPrice(run, mark);
         setNearest(run, queue, heap);
+    }
+
+    private boolean movesAPeak(int queue, long mark) {
+        int run = peaks.newest(queue);
+        return run != NONE && !isAsGood(queue, peaks.price(run), mark);
     }
 
     private int takeOut(int run) {
@@ -238,7 +396,7 @@ public final class Stops extends OrderAttribute {
     }
 
     private void enqueue(int row, int queue, long trigger) {
-        set(row, RANK, firstRank(queue) + (StopQueues.rises(queue) ? trigger : TRIGGER.ones() - trigger));
+        set(row, RANK, rank(queue, trigger));
         sorted.add(row);
         queues.onJoined(queue, trigger);
     }
@@ -264,6 +422,10 @@ public final class Stops extends OrderAttribute {
 
     private int queueOf(int row) {
         return (int) (get(row, RANK) >>> Layout.AMOUNT_BITS);
+    }
+
+    private static long rank(int queue, long trigger) {
+        return firstRank(queue) + (StopQueues.rises(queue) ? trigger : TRIGGER.ones() - trigger);
     }
 
     private static long firstRank(int queue) {

@@ -5,6 +5,7 @@ import static meridian.core.store.Invariant.invariant;
 import meridian.core.store.Table;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TriggerKind;
+import meridian.protocol.sbe.TriggerSource;
 
 /**
  * An order in hand, with all that stands behind it: its session, its account, and its <i>holding</i>, which is the
@@ -68,7 +69,18 @@ public final class Ticket {
 
     /** What its pool's orders hold of the margin asset. */
     public long holds() {
-        return isIsolated() ? state.choices.holds(pool) : held.holds() - state.choices.allMargins(account);
+        if (!isIsolated()) {
+            return held.holds() - state.choices.allMargins(account);
+        }
+        return state.version.active() >= 7 ? state.choices.own(pool) - cash() : state.choices.holds(pool);
+    }
+
+    /** For a change in the open quantity of a trader's order in an isolated pool. */
+    public void countWorth(long openBefore, long open) {
+        if (!order.isReduceOnly()) {
+            long price = order.reservedMark();
+            state.choices.addWorth(pool, side, instrument.up(price, open) - instrument.up(price, openBefore));
+        }
     }
 
     public void hold(long change) {
@@ -169,6 +181,15 @@ public final class Ticket {
         state.openOrders.addIfReducing(this);
     }
 
+    /** Undoes that, for an order that holds nothing any more and is to go on with that quantity in another turn. */
+    public void waitAgain(long quantity, TriggerKind kind, TriggerSource source, long trigger) {
+        state.openOrders.removeIfReducing(this);
+        state.releasedStops.remove(order);
+        order.setReservedMark(0);
+        state.stops.addUnfinished(order, quantity, kind, source, trigger);
+        removeHoldingIfEmpty();
+    }
+
     /** Makes an order of the venue's own for an account, which reserves nothing. The account's main session hears of it. Before version 5 it takes the record's number for its ID. */
     public void impose(long orderId, int accountId, Instrument perpetual, Side side, long price, long quantity) {
         session.moveTo(state.listeners.mainSession(account.moveTo(accountId)));
@@ -204,6 +225,10 @@ public final class Ticket {
         if (order.hasRow()) {
             order.remove();
         }
+        removeHoldingIfEmpty();
+    }
+
+    private void removeHoldingIfEmpty() {
         if (instrument.isPerpetual()) {
             position.removeIfFlat(account, side);
         } else {
@@ -221,6 +246,9 @@ public final class Ticket {
         prepare(sideOfOrder());
         if (!order.isWaiting()) {
             addHolding();
+            if (isIsolated()) {
+                countWorth(0, order.open());
+            }
         }
     }
 

@@ -116,16 +116,24 @@ public final class Attachments {
         }
     }
 
-    /** For a stop that has passed the checks of its release. */
-    void onRelease(Order released) {
-        // One that is not reduce-only can only be a parent, and stays that.
-        if (released.has(attached) && released.isReduceOnly()) {
-            int parent = attached.parentOf(attached.of(released));
-            attached.remove(released);
-            if (parent != NONE) {
-                cancels.cancel(attached.orderRow(parent), CancelReason.PairedOrder);
-            }
+    /** For a stop that is being released, so that nothing more is bought which it would not protect. */
+    void cancelParentOf(Order released) {
+        int parent = isAttachedStop(released) ? attached.parentOf(attached.of(released)) : NONE;
+        if (parent != NONE) {
+            cancels.cancel(attached.orderRow(parent), CancelReason.PairedOrder);
         }
+    }
+
+    /** For a stop that will not wait again. */
+    void detach(Order released) {
+        if (isAttachedStop(released)) {
+            attached.remove(released);
+        }
+    }
+
+    /** One that is not reduce-only can only be a parent, and stays that. */
+    private boolean isAttachedStop(Order order) {
+        return order.has(attached) && order.isReduceOnly();
     }
 
     /** Returns its work. */
@@ -147,10 +155,8 @@ public final class Attachments {
                 state.stops.arm(stop.moveTo(attached.orderRow(row)));
                 hasArmed = true;
                 work++;
-            } else if (stage == Stage.ENDED || (stage == Stage.DORMANT && attached.parentOf(row) == NONE)) {
-                cancels.cancel(
-                        attached.orderRow(row),
-                        stage == Stage.ENDED ? CancelReason.PositionClosed : CancelReason.ParentEnded);
+            } else if (whyEnded(row) != null) {
+                cancels.cancel(attached.orderRow(row), whyEnded(row));
                 work++;
             }
         }
@@ -159,17 +165,27 @@ public final class Attachments {
         }
     }
 
+    private CancelReason whyEnded(int row) {
+        int parent = attached.parentOf(row);
+        return switch (attached.stage(row)) {
+            case ENDED -> CancelReason.PositionClosed;
+            case EXPOSED -> CancelReason.PairedOrder;
+            case DORMANT -> parent == NONE || attached.stage(parent) == Stage.EXPOSED ? CancelReason.ParentEnded : null;
+            default -> null;
+        };
+    }
+
     private RejectReason checkStops(int first, Instrument book, ExtendedOrderDecoder parent) {
         if (attached.countFrom(first) != parent.attachedStops()) {
             return RejectReason.UnknownOrder;
         }
-        long entry = Brackets.entry(book, parent.price(), parent.triggerKind(), parent.triggerPrice());
         for (int row = first; row != NONE; row = attached.next(row)) {
             stop.moveTo(attached.orderRow(row));
             if (stop.instrument() != book.id() || stop.side() == parent.side()) {
                 return RejectReason.InvalidField;
             }
-            RejectReason refusal = brackets.checkStop(entry, stop, state.stops.trigger(stop));
+            RejectReason refusal = brackets.checkStop(
+                    book.side(parent.side()), parent.price(), parent.triggerKind(), parent.triggerPrice(), stop);
             if (refusal != null) {
                 return refusal;
             }
@@ -189,9 +205,9 @@ public final class Attachments {
                 return RejectReason.InvalidField;
             }
             int queue = state.stops.queue(stop);
-            long extreme = state.stopQueues.extreme(book, queue);
-            if (StopQueues.reaches(queue, extreme, state.stops.trigger(stop))) {
-                return breach.of(RejectReason.WouldTrigger, place, extreme, state.stops.trigger(stop));
+            long price = state.stops.judgingPrice(book, queue);
+            if (StopQueues.reaches(queue, price, state.stops.trigger(stop))) {
+                return breach.of(RejectReason.WouldTrigger, place, price, state.stops.trigger(stop));
             }
         }
         return null;

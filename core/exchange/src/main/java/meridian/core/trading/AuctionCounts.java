@@ -13,6 +13,7 @@ import meridian.core.state.State;
 import meridian.core.state.Venue;
 import meridian.core.state.Version;
 import meridian.core.wire.Feed;
+import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.Side;
 
@@ -30,6 +31,7 @@ final class AuctionCounts implements FollowUp {
     private final Auctions auctions;
     private final Books books;
     private final Cancels cancels;
+    private final PositionLimits limits;
     private final Feed feed;
     private final Auction auction;
     private final Order bid;
@@ -42,6 +44,7 @@ final class AuctionCounts implements FollowUp {
         this.auctions = state.auctions;
         this.books = state.books;
         this.cancels = cancels;
+        this.limits = new PositionLimits(state);
         this.feed = feed;
         this.auction = new Auction(state);
         this.bid = new Order(state.orders);
@@ -67,7 +70,17 @@ final class AuctionCounts implements FollowUp {
 
     /** Takes the side's next order in hand, if it has one, and returns whether that was void. */
     private boolean cancelsNext(BookSide side, Order next) {
-        return auction.next(side) != NONE && cancels.ifVoid(side, next.moveTo(auction.next(side)));
+        if (auction.next(side) == NONE) {
+            return false;
+        }
+        if (cancels.ifVoid(side, next.moveTo(auction.next(side)))) {
+            return true;
+        }
+        boolean passesLimit = limits.bind(side, next) && limits.couldBePassed(side, next);
+        if (passesLimit) {
+            cancels.cancel(next.row(), CancelReason.ReduceOnly);
+        }
+        return passesLimit;
     }
 
     /** Returns its work. */

@@ -7,6 +7,7 @@ import meridian.core.state.Instrument;
 import meridian.core.state.MarginChoices;
 import meridian.core.state.Position;
 import meridian.core.state.State;
+import meridian.protocol.sbe.InstrumentStatus;
 
 /** How much the accounts of the backstop can take over. They must pass all that an opening order would have to. */
 public final class BackstopRoom {
@@ -21,6 +22,13 @@ public final class BackstopRoom {
     private final Margin margin;
     private long maxNotional;
 
+    /** Whether the account in hand is the fund's, whose cap only holds if no fall can bankrupt it. */
+    private boolean paysInFull;
+
+    // For a risk replica, which asks about every book between the same two records.
+    private long valuedAtSequence = -1;
+    private long fundsBeyondPositions;
+
     public BackstopRoom(State state, Margin margin) {
         this.state = state;
         this.backstops = state.backstops;
@@ -30,13 +38,13 @@ public final class BackstopRoom {
         this.position = new Position(state.positions);
     }
 
-    /** For a risk replica. It visits no position and changes nothing, so it may say yes wrongly. */
+    /** For a risk replica. It changes nothing and visits no firm's positions, so it may say yes wrongly. */
     public boolean mayHaveAny(BookSide side) {
         Instrument perpetual = side.instrument;
         long least = perpetual.quantityFor(perpetual.minNotional(), perpetual.referencePrice()) + perpetual.lotSize();
         for (int row = Backstops.FUND_ROW; row <= backstops.highestRow(); row++) {
             long cost = pickUp(row, perpetual) ? cost(side, least) : NEVER;
-            if (cost != NEVER && margin.mayMeetInitial(taker, cost)) {
+            if (cost != NEVER && margin.mayMeetInitial(taker, cost) && (!paysInFull || mayPayInFull(side, least))) {
                 return isOpen(perpetual);
             }
         }
@@ -46,7 +54,8 @@ public final class BackstopRoom {
     boolean isOpen(Instrument perpetual) {
         long nowNanos = state.venue.nowNanos();
         return perpetual.trustsIndex(nowNanos)
-                && perpetual.hasQuorum(nowNanos)
+                && perpetual.isFedSafely(nowNanos)
+                && perpetual.status() != InstrumentStatus.Delisted
                 && state.riskWatch.isCurrent()
                 && state.storage.disksAreAmple();
     }
@@ -60,6 +69,7 @@ public final class BackstopRoom {
             return false;
         }
         maxNotional = row == Backstops.FUND_ROW ? Long.MAX_VALUE : backstops.limit(row);
+        paysInFull = row == Backstops.FUND_ROW && state.version.active() >= 7;
         position.find(taker.id(), perpetual.id());
         return true;
     }
@@ -79,7 +89,31 @@ public final class BackstopRoom {
 
     private boolean canTake(BookSide side, long quantity) {
         long cost = cost(side, quantity);
-        return cost != NEVER && margin.meetsInitial(taker, cost);
+        return cost != NEVER
+                && margin.meetsInitial(taker, cost)
+                && (!paysInFull || fullCost(side, quantity) <= beyondPositions());
+    }
+
+    private boolean mayPayInFull(BookSide side, long quantity) {
+        if (valuedAtSequence != state.venue.lastSequence()) {
+            valuedAtSequence = state.venue.lastSequence();
+            fundsBeyondPositions = beyondPositions();
+        }
+        return fullCost(side, quantity) <= fundsBeyondPositions;
+    }
+
+    /** Its equity less the whole value of its positions. */
+    private long beyondPositions() {
+        Totals exact = margin.exact(taker.id());
+        return exact.equity() - exact.gross();
+    }
+
+    private long fullCost(BookSide side, long quantity) {
+        Instrument perpetual = side.instrument;
+        long mark = perpetual.referencePrice();
+        return perpetual.up(mark, position.exposure(side) + quantity)
+                - perpetual.up(mark, Math.abs(position.size()))
+                + perpetual.slack();
     }
 
     /** The equity above its initial margin that it needs, unless a limit forbids that much. */

@@ -2,7 +2,6 @@ package meridian.core.trading;
 
 import static meridian.core.state.Assets.MARGIN_ASSET;
 import static meridian.core.state.MarginChoices.CROSS;
-import static meridian.core.store.Table.NONE;
 
 import java.util.List;
 import meridian.core.state.Account;
@@ -10,28 +9,58 @@ import meridian.core.state.Instrument;
 import meridian.core.state.MarginChoices;
 import meridian.core.state.Position;
 import meridian.core.state.State;
+import meridian.core.wire.Breach;
 import meridian.protocol.sbe.BustTradeDecoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCause;
-import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
 
 /** Undoes an execution by the opposite one. Rolling the state back would also undo all that has followed. */
 public final class Busts {
+    /** What becomes of the buyer or the seller, besides its fill. */
+    public static final class Party {
+        public final Repayment repayment;
+        private final BustMargins.Effect effect;
+
+        private Party(Repayment repayment, BustMargins.Effect effect) {
+            this.repayment = repayment;
+            this.effect = effect;
+        }
+
+        /** Into an isolated pool. */
+        private long received() {
+            return repayment.loss() + repayment.topUp() + Gathering.sum(repayment.gathered());
+        }
+
+        private long repaid() {
+            return effect.toFees() + effect.toFund();
+        }
+    }
+
     private final State state;
     private final MarginChoices choices;
     private final Margin margin;
+    private final BustMargins margins;
+    private final Gathering gathering;
     private final Settlement settlement;
     private final Cancels cancels;
     private final AccountUpdates updates;
     private final Account account;
     private final Position position;
 
-    Busts(State state, Margin margin, Settlement settlement, Cancels cancels, AccountUpdates updates) {
+    Busts(
+            State state,
+            Margin margin,
+            Gathering gathering,
+            Settlement settlement,
+            Cancels cancels,
+            AccountUpdates updates) {
         this.state = state;
         this.choices = state.choices;
         this.margin = margin;
+        this.margins = new BustMargins(state, margin);
+        this.gathering = gathering;
         this.settlement = settlement;
         this.cancels = cancels;
         this.updates = updates;
@@ -54,39 +83,96 @@ public final class Busts {
         if (moreInterest > 0 && book.openInterest() + moreInterest > book.maxOpenInterest()) {
             return RejectReason.OpenInterestLimit;
         }
-        RejectReason refusal = checkPosition(book, trade.buyerId(), -trade.quantity());
-        return refusal != null ? refusal : checkPosition(book, trade.sellerId(), trade.quantity());
+        RejectReason refusal = margins.checkLimits(book, trade.buyerId(), -trade.quantity());
+        return refusal != null ? refusal : margins.checkLimits(book, trade.sellerId(), trade.quantity());
     }
 
-    /** The buyer's, and then the seller's. */
-    public List<Repayment> repayments(Instrument book, BustTradeDecoder trade) {
-        long toBuyer = trade.notional() + trade.buyerFee();
-        long fromSeller = trade.notional() - trade.sellerFee();
-        return book.isPerpetual()
-                ? List.of(
-                        forMargin(book, trade.buyerId(), -trade.quantity(), toBuyer),
-                        forMargin(book, trade.sellerId(), trade.quantity(), -fromSeller))
-                : List.of(
-                        Repayment.of(
-                                margin,
-                                account.moveTo(trade.buyerId()),
-                                book.baseAsset(),
-                                book.baseAtoms(trade.quantity())),
-                        Repayment.of(margin, account.moveTo(trade.sellerId()), book.quoteAsset(), fromSeller));
+    /** The buyer, and then the seller. */
+    public List<Party> parties(Instrument book, BustTradeDecoder trade) {
+        Party buyer = party(book, trade, Side.Sell, List.of());
+        return List.of(buyer, party(book, trade, Side.Buy, buyer.repayment.gathered()));
     }
 
-    public void carryOut(Instrument book, BustTradeDecoder trade, List<Repayment> repayments) {
-        for (Repayment each : repayments) {
-            state.assets.addFees(each.asset(), -each.loss());
-            updates.credit(
-                    account.moveTo(each.accountId()), each.asset(), each.loss(), ChangeCause.Bust, trade.executionId());
-            if (book.isPerpetual() && choices.poolOf(account, book.id()) != CROSS) {
-                choices.moveTo(choices.make(account.id(), book.id()), each.loss() + each.topUp());
+    /** The venue may forgive what a bust takes. More than that would be margin, which is the account's to withdraw once the position has gone. */
+    public RejectReason checkIsNoGift(Instrument book, List<Party> parties, Breach breach) {
+        for (Party party : parties) {
+            long taken = Math.max(0, -party.effect.gain());
+            if (book.isPerpetual() && state.version.active() >= 7 && party.repayment.loss() > taken) {
+                return breach.of(
+                        RejectReason.InsufficientMargin, party.repayment.accountId(), taken, party.repayment.loss());
             }
         }
+        return null;
+    }
+
+    public void carryOut(Instrument book, BustTradeDecoder trade, List<Party> parties) {
+        long buyersDebt = state.losses.toFees(trade.buyerId(), book.quoteAsset());
+        long sellersDebt = book.isPerpetual() ? 0 : state.losses.toFees(trade.sellerId(), book.baseAsset());
+        parties.forEach(party -> moveMoney(book, trade, party));
         settlement.begin(book, trade.price(), trade.quantity(), trade.notional());
-        undo(book, trade.buyerId(), Side.Sell, trade.buyerFee());
-        undo(book, trade.sellerId(), Side.Buy, trade.sellerFee());
+        undo(book, parties.get(0), Side.Sell, trade.buyerFee());
+        undo(book, parties.get(1), Side.Buy, trade.sellerFee());
+        if (!book.isPerpetual()) {
+            repay(trade, trade.buyerId(), book.quoteAsset(), Math.min(buyersDebt, toBuyer(trade)));
+            repay(trade, trade.sellerId(), book.baseAsset(), Math.min(sellersDebt, book.baseAtoms(trade.quantity())));
+        }
+    }
+
+    private Party party(Instrument book, BustTradeDecoder trade, Side side, List<Gathering.Part> promised) {
+        boolean isBuyer = side == Side.Sell;
+        int id = isBuyer ? trade.buyerId() : trade.sellerId();
+        int otherSide = isBuyer ? trade.sellerId() : trade.buyerId();
+        long money = isBuyer ? toBuyer(trade) : trade.sellerFee() - trade.notional();
+        int asset = book.isPerpetual() ? MARGIN_ASSET : isBuyer ? book.baseAsset() : book.quoteAsset();
+        BustMargins.Effect effect = BustMargins.Effect.NOTHING;
+        long lack;
+        if (book.isPerpetual()) {
+            effect = margins.of(book, id, book.side(side).signed(trade.quantity()), money, trade.executionId());
+            lack = effect.lack();
+        } else {
+            long given = isBuyer ? book.baseAtoms(trade.quantity()) : -money;
+            lack = Math.max(0, given - margin.toGiveBack(account.moveTo(id), asset));
+        }
+        List<Gathering.Part> parts = gathering.fromRelatives(id, otherSide, asset, lack, promised);
+        return new Party(
+                new Repayment(id, otherSide, asset, lack - Gathering.sum(parts), effect.topUp(), parts), effect);
+    }
+
+    private static long toBuyer(BustTradeDecoder trade) {
+        return trade.notional() + trade.buyerFee();
+    }
+
+    private void moveMoney(Instrument book, BustTradeDecoder trade, Party party) {
+        Repayment repayment = party.repayment;
+        int id = repayment.accountId();
+        gathering.carryOut(repayment);
+        pay(trade, id, repayment.asset(), repayment.loss());
+        if (!book.isPerpetual()) {
+            return;
+        }
+        int pool = choices.poolOf(account, book.id()) == CROSS ? CROSS : choices.make(id, book.id());
+        repay(trade, id, MARGIN_ASSET, party.effect.toFees());
+        long toFund = party.effect.toFund();
+        if (toFund > 0) {
+            state.losses.addToFund(id, pool, -toFund);
+            state.venue.addInsurance(toFund);
+            updates.credit(account, MARGIN_ASSET, -toFund, ChangeCause.InsurancePayment, AccountUpdates.NO_REFERENCE);
+        }
+        if (pool != CROSS) {
+            choices.moveToPosition(pool, party.received() - party.repaid());
+        }
+    }
+
+    private void pay(BustTradeDecoder trade, int id, int asset, long amount) {
+        state.assets.addFees(asset, -amount);
+        state.losses.addToFees(id, asset, amount);
+        updates.credit(account.moveTo(id), asset, amount, ChangeCause.Bust, trade.executionId());
+    }
+
+    private void repay(BustTradeDecoder trade, int id, int asset, long amount) {
+        if (amount > 0) {
+            pay(trade, id, asset, -amount);
+        }
     }
 
     private long moreLong(Instrument perpetual, int id, long change) {
@@ -94,43 +180,9 @@ public final class Busts {
         return Math.max(0, size + change) - Math.max(0, size);
     }
 
-    private RejectReason checkPosition(Instrument perpetual, int id, long change) {
-        position.find(id, perpetual.id());
-        if (exposureAfter(change) > Math.max(position.exposure(), perpetual.maxQuantity())) {
-            return RejectReason.PositionLimit;
-        }
-        boolean needsChoice = choices.poolOf(account.moveTo(id), perpetual.id()) == NONE;
-        return needsChoice && !choices.fits(id, perpetual.id()) ? RejectReason.VenueFull : null;
-    }
-
-    private long exposureAfter(long change) {
-        long size = position.size() + change;
-        return Math.max(position.buys() + Math.max(size, 0), position.sells() + Math.max(-size, 0));
-    }
-
-    /** The pool must end healthy, and no further below initial margin than it was. More exposure needs all of the initial margin. */
-    private Repayment forMargin(Instrument perpetual, int id, long change, long money) {
-        int pool = choices.poolOf(account.moveTo(id), perpetual.id());
-        Totals now = pool == NONE ? new Totals() : margin.exact(id, pool);
-        position.find(id, perpetual.id());
-        long mark = perpetual.referencePrice();
-        long gain = perpetual.down(mark, position.size() + change) - perpetual.down(mark, position.size()) + money;
-        long before = position.exposure();
-        long after = exposureAfter(change);
-        long forInitial = after > before
-                ? MarginRates.moreInitial(
-                                perpetual, before, after, choices.chosenBps(choices.rowOf(id, perpetual.id())))
-                        - now.aboveInitial()
-                : MarginRates.moreInitial(perpetual, before, after, 0) - Math.max(0, now.aboveInitial());
-        long moreMaintenance = MarginRates.maintenance(perpetual, after) - MarginRates.maintenance(perpetual, before);
-        long needed = Math.max(forInitial, moreMaintenance - now.aboveMaintenance());
-        long lack = Math.max(0, needed - gain);
-        long topUp = pool == CROSS ? 0 : Math.min(lack, margin.available(account));
-        return new Repayment(id, MARGIN_ASSET, lack - topUp, topUp);
-    }
-
-    private void undo(Instrument book, int id, Side side, long fee) {
-        settlement.impose(book, id, side, Liquidity.Bust, -fee);
+    private void undo(Instrument book, Party party, Side side, long fee) {
+        int id = party.repayment.accountId();
+        settlement.imposeBust(book, id, side, -fee, party.received() > 0 || party.repaid() > 0);
         if (book.isPerpetual()) {
             cancels.trimming.afterImposedFill(
                     account.moveTo(id), position.find(id, book.id()), book.side(side), CancelReason.ReduceOnly);

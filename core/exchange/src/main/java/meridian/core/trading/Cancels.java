@@ -54,7 +54,7 @@ public final class Cancels {
         this.output = output;
         this.selected = new Ticket(state);
         this.selection = new Selection(state);
-        this.trimming = new Trimming(state, this);
+        this.trimming = new Trimming(state, this, output.responses().breach);
     }
 
     /** The ticket holds only the sender's session and account so far. */
@@ -92,6 +92,29 @@ public final class Cancels {
         if (count > 0) {
             cancelSelection(reason);
         }
+        return count;
+    }
+
+    /**
+     * The same for those of one kind, which are all but a few.
+     *
+     * @param mostOthers how many may be of another kind
+     */
+    int oldest(
+            Account account,
+            int session,
+            int instrument,
+            long belowId,
+            int limit,
+            Predicate<Order> kind,
+            int mostOthers,
+            CancelReason reason) {
+        openOrders.selectOfSession(account, session, instrument, belowId, limit + mostOthers, selection.of(kind));
+        int count = Math.min(limit, selection.close());
+        for (int left = count; left > 0; left--) {
+            cancel(selection.takeOldest(), reason);
+        }
+        selection.discard();
         return count;
     }
 
@@ -171,10 +194,18 @@ public final class Cancels {
         } else {
             risk.setOpen(ticket, 0);
         }
-        if (ticket.order.hasAttributes() && reason == CancelReason.Requested && !hasAttachedPartner(ticket.order)) {
-            partnerOf(ticket.order);
+        if (ticket.order.hasAttributes()) {
+            endWhatDependsOn(ticket.order, reason);
         }
         ticket.finish();
+    }
+
+    private void endWhatDependsOn(Order order, CancelReason reason) {
+        if (reason == CancelReason.Requested && !hasAttachedPartner(order)) {
+            partnerOf(order);
+        } else if (reason != CancelReason.Requested && order.has(attached) && version.active() >= 7) {
+            attached.onTakenAway(order);
+        }
     }
 
     /** Taking a take-profit away must not leave its position without the stop-loss. */

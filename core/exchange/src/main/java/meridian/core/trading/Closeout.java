@@ -6,6 +6,7 @@ import static meridian.core.state.Arithmetic.ceil;
 import static meridian.core.state.Arithmetic.floor;
 
 import java.util.function.LongUnaryOperator;
+import meridian.core.state.Backstops;
 import meridian.core.state.Instrument;
 import meridian.core.state.Order;
 import meridian.core.state.Sides;
@@ -143,7 +144,7 @@ final class Closeout {
     private long room(Instrument perpetual, Totals exact) {
         boolean fromSix = state.version.active() >= 6;
         long equity = equityForRoom(exact.equity());
-        long withFund = equity + Math.max(0, state.venue.insuranceFund());
+        long withFund = equity + fundBehindIt();
         long spare = withFund - (fromSix ? perpetual.slack() : 0);
         tight = spare < 0 && withFund >= 0;
         discount = spare < 0 ? -1 : 0;
@@ -158,6 +159,14 @@ final class Closeout {
         long rateBps = fromSix ? MarginRates.maintenanceBps(perpetual, ticket.order.open()) : listedBps;
         discount = share(perpetual, exact, own, rateBps, listedBps / 5);
         return share(perpetual, exact, own, rateBps, 2 * listedBps / 5);
+    }
+
+    /** The fund can be spent only once. Its own account has had its cap, and gets no more. */
+    private long fundBehindIt() {
+        boolean isTheFunds = ticket.account.id() == state.backstops.account(Backstops.FUND_ROW);
+        long forOthers =
+                state.losses.earmarked() - (ticket.isIsolated() ? 0 : state.losses.earmark(ticket.account.id()));
+        return isTheFunds && state.version.active() >= 7 ? 0 : Math.max(0, state.venue.insuranceFund() - forOthers);
     }
 
     /** The positions that have lost share it. From version 6 every rounding is up, since what is left over falls on an empty fund. */

@@ -17,8 +17,10 @@ public final class Delisting {
     private final State state;
     private final Cancels cancels;
     private final Settlement settlement;
+    private final Liquidations liquidations;
 
-    Delisting(State state, Cancels cancels, Settlement settlement) {
+    Delisting(State state, Cancels cancels, Settlement settlement, Liquidations liquidations) {
+        this.liquidations = liquidations;
         this.state = state;
         this.cancels = cancels;
         this.settlement = settlement;
@@ -37,10 +39,10 @@ public final class Delisting {
     private void step(Instrument instrument) {
         if (firstOrder(instrument) != NONE) {
             cancelSomeOrders(instrument);
-        } else if (instrument.isPerpetual()) {
-            settleSomeAccounts(instrument);
-        } else {
+        } else if (!instrument.isPerpetual()) {
             instrument.finishWindingUp();
+        } else if (state.version.active() < 7 || instrument.settledAccounts() > 0 || liquidations.clear(instrument)) {
+            settleSomeAccounts(instrument);
         }
     }
 

@@ -8,13 +8,21 @@ import meridian.core.state.Order;
 import meridian.core.state.State;
 import meridian.core.state.Version;
 import meridian.protocol.sbe.SelfTradeRule;
+import org.agrona.collections.Long2LongHashMap;
 
 /** Walks a book as {@link Matching} would, and changes nothing. Resting orders have reserved all they need, so it is exact. */
 final class FillOrKill {
+    private static final long NOT_MET = -1;
+
     private final Version version;
     private final Books books;
     private final VoidOrders voids;
+    private final PositionLimits limits;
     private final Order resting;
+
+    // Only for accounts with position limits: what each has traded in this walk, and by row what its orders have left.
+    private final Long2LongHashMap traded = new Long2LongHashMap(NOT_MET);
+    private final Long2LongHashMap left = new Long2LongHashMap(NOT_MET);
     private long missing;
     private int meetings;
     private int mostMeetings;
@@ -26,6 +34,7 @@ final class FillOrKill {
         this.version = state.version;
         this.books = state.books;
         this.voids = new VoidOrders(state);
+        this.limits = new PositionLimits(state);
         this.resting = new Order(state.orders);
     }
 
@@ -33,6 +42,8 @@ final class FillOrKill {
         mostMeetings = most;
         missing = quantity;
         meetings = 0;
+        traded.clear();
+        left.clear();
         int first = books.first(side.opposite());
         while (first != NONE && side.reaches(limit, resting.moveTo(first).price())) {
             if (!passesShown(side.opposite(), first, account, rule)
@@ -42,6 +53,12 @@ final class FillOrKill {
             first = books.firstBehindLevelOf(resting);
         }
         return missing <= 0;
+    }
+
+    /** How much of an order that cancels its own account's would fill in one record. */
+    long filling(BookSide side, int account, long limit, long quantity) {
+        wouldFill(side, account, limit, quantity, SelfTradeRule.CancelResting, Matching.MAX_MEETINGS);
+        return quantity - Math.max(0, missing);
     }
 
     /** Returns the quantity that the budget pays for, which is at most the one given. */
@@ -62,7 +79,8 @@ final class FillOrKill {
         for (int row = first; row != NONE; row = resting.behind()) {
             boolean isVoid = voids.why(side, resting.moveTo(row)) != null;
             boolean own = !isVoid && resting.account() == account;
-            if (!meet(isVoid || own ? 0 : resting.shown(), 0) || own && rule != SelfTradeRule.CancelResting) {
+            if (!meet(isVoid || own ? 0 : withinLimit(side, resting.open(), resting.shown()), 0)
+                    || own && rule != SelfTradeRule.CancelResting) {
                 return false;
             }
         }
@@ -72,8 +90,10 @@ final class FillOrKill {
     /** The icebergs have been refilled by now, in the same order, and each gives all that it has left. */
     private boolean passesReserves(BookSide side, int first, int account) {
         for (int row = first; row != NONE; row = resting.behind()) {
-            long reserve = resting.moveTo(row).open() - resting.shown();
-            if (reserve > 0 && resting.account() != account && voids.why(side, resting) == null) {
+            long hidden = resting.moveTo(row).open() - resting.shown();
+            long open = left.getOrDefault(row, hidden);
+            if (open > 0 && resting.account() != account && voids.why(side, resting) == null) {
+                long reserve = withinLimit(side, open, open);
                 long refill = version.active() >= 5 ? Math.min(resting.display(), reserve) : reserve;
                 if (!meet(refill, reserve - refill)) {
                     return false;
@@ -81,6 +101,19 @@ final class FillOrKill {
             }
         }
         return true;
+    }
+
+    /** How much of what the resting order offers can trade, if it has that much open by now. */
+    private long withinLimit(BookSide side, long open, long offered) {
+        if (!limits.bind(side, resting)) {
+            return offered;
+        }
+        long before = traded.getOrDefault(resting.account(), 0);
+        long allowed = limits.allowed(side, resting, open, before);
+        long quantity = Math.min(allowed, offered);
+        traded.put(resting.account(), before + quantity);
+        left.put(resting.row(), allowed - quantity);
+        return quantity;
     }
 
     /** What is shown and what is hidden are two executions, each of which is rounded by itself. */

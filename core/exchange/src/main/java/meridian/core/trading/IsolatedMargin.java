@@ -12,6 +12,8 @@ import meridian.core.store.Numbers;
 
 /** The figures of isolated pools, and the money that they take and give back. A pool has one position, so it needs no estimate. */
 public final class IsolatedMargin {
+    public final OwnMargins own;
+
     private final IntConsumer giveBack = this::giveBack;
     private final State state;
     private final MarginChoices choices;
@@ -22,6 +24,17 @@ public final class IsolatedMargin {
         this.state = state;
         this.choices = state.choices;
         this.visited = new Position(state.positions);
+        this.own = new OwnMargins(state);
+    }
+
+    /** Whether {@link OwnMargins} applies. Before, a position and its orders shared one margin. */
+    boolean keepsOrdersApart() {
+        return state.version.active() >= 7;
+    }
+
+    /** On which a pool's initial and maintenance margin are charged. */
+    public long exposure(Position position) {
+        return keepsOrdersApart() ? Math.abs(position.size()) : position.exposure();
     }
 
     /** For a pool that has had an order. Like all its totals, they are valid until the next call to this class. */
@@ -56,7 +69,7 @@ public final class IsolatedMargin {
         }
     }
 
-    /** What the pool has beyond its initial margin, and beyond the margin at which its position was entered. */
+    /** Before version 7, what the pool has beyond its initial margin, and beyond the margin at which its position was entered. */
     long spare(int pool, Instrument perpetual, Position position, int chosenBps) {
         long size = Math.abs(position.size());
         long rateBps = MarginRates.initialBps(perpetual, size, chosenBps);
@@ -66,13 +79,20 @@ public final class IsolatedMargin {
                 - Math.max(-position.unrealised(perpetual), entry);
     }
 
+    /** What it has for an order that is not closing. */
     long spare(Ticket ticket) {
-        return spare(ticket.pool(), ticket.instrument(), ticket.position, ticket.chosenBps());
+        return keepsOrdersApart()
+                ? own.of(ticket).forOrders()
+                : spare(ticket.pool(), ticket.instrument(), ticket.position, ticket.chosenBps());
     }
 
     /** For an order that has passed risk as one that is not closing, and now counts in its pool. */
     void topUp(Ticket ticket) {
-        choices.moveTo(ticket.pool(), Math.max(0, ticket.instrument().slack() - spare(ticket)));
+        if (keepsOrdersApart()) {
+            own.of(ticket).topUp();
+        } else {
+            choices.moveTo(ticket.pool(), Math.max(0, ticket.instrument().slack() - spare(ticket)));
+        }
     }
 
     public void afterRecord() {
@@ -81,7 +101,9 @@ public final class IsolatedMargin {
 
     private void giveBack(int pool) {
         Instrument perpetual = bookOf(pool);
-        if (positionOf(pool).exposure() == 0) {
+        if (keepsOrdersApart()) {
+            own.of(pool).giveBack();
+        } else if (positionOf(pool).exposure() == 0) {
             choices.moveTo(pool, -choices.margin(pool));
         } else if (perpetual.trustsIndex(state.venue.nowNanos())) {
             choices.moveTo(pool, -Math.max(0, spare(pool, perpetual, visited, choices.chosenBps(pool))));
@@ -92,7 +114,7 @@ public final class IsolatedMargin {
     private Totals exact(int pool, Instrument perpetual, Position position) {
         totals.clear();
         totals.setCash(choices.cash(pool));
-        totals.count(perpetual, position, choices.chosenBps(pool));
+        totals.count(perpetual, position, exposure(position), choices.chosenBps(pool));
         return totals;
     }
 

@@ -104,6 +104,8 @@ public final class LeverageEntry {
                 return breach.of(RejectReason.InsufficientMargin, margin.aboveInitial(account), more);
             }
             account.addRequirement(more, Math.abs(more), 1);
+        } else if (margin.isolated.keepsOrdersApart()) {
+            return exposure == 0 ? null : changeOwnMargin(account, perpetual, row, chosenBps, more > 0);
         } else if (more > 0) {
             long topUp = Math.max(0, -margin.isolated.spare(row, perpetual, position, chosenBps));
             if (topUp > margin.available(account)) {
@@ -112,6 +114,24 @@ public final class LeverageEntry {
             choices.moveTo(row, topUp);
         }
         state.changed.add(account);
+        return null;
+    }
+
+    private RejectReason changeOwnMargin(Account account, Instrument perpetual, int row, int chosenBps, boolean rises) {
+        OwnMargins pool = margin.isolated.own.of(account.id(), perpetual, row, chosenBps);
+        if (rises) {
+            long own = Math.max(choices.own(row), pool.fullMargin());
+            if (pool.lack(own) > margin.available(account)) {
+                return breach.of(RejectReason.InsufficientMargin, margin.available(account), pool.lack(own));
+            }
+            choices.setOwn(row, own);
+            pool.topUp();
+        } else if (pool.fullMargin() < choices.own(row)) {
+            if (!perpetual.trustsIndex(state.venue.nowNanos())) {
+                return RejectReason.StaleIndex;
+            }
+            choices.setOwn(row, pool.fullMargin());
+        }
         return null;
     }
 

@@ -62,6 +62,8 @@ public final class Liquidations {
     /** Of the roll call in hand. */
     private long mostWork;
 
+    private boolean isClearing;
+
     Liquidations(
             State state,
             Margin margin,
@@ -194,7 +196,7 @@ public final class Liquidations {
         long closed = 0;
         long penalty = 0;
         boolean cannotWait = account.openOrders() > MassCancels.ORDERS_PER_RECORD && cannotWaitForOrders(perpetual);
-        boolean noneRemains = !cannotWait && massCancels.forLiquidation(account.id(), pool);
+        boolean noneRemains = !cannotWait && cancelOrders();
         cannotWait = cannotWait || (massCancels.waitsForAuction() && cannotWaitForOrders(perpetual));
         if (cannotWait || noneRemains && !margin.isHealthy(account, pool) && canClose(perpetual)) {
             closeout.begin(account.id(), perpetual, margin.ofPositionsAlone(account, pool));
@@ -214,14 +216,37 @@ public final class Liquidations {
                 cancels.trimming.afterImposedFill(account, position, perpetual.side(side), CancelReason.Liquidation);
             }
             if (cannotWait && (closed == 0 || choices.liquidationCount(account, pool) % RECORDS_PER_CANCEL == 0)) {
-                massCancels.forLiquidation(account.id(), pool);
+                cancelOrders();
             }
         }
         long paid = shortfalls.pay(account, pool);
+        if (pool == CROSS && state.version.active() >= 7) {
+            shortfalls.earmark(account);
+        }
         if (margin.isHealthy(account, pool)) {
             choices.forgetStalls(account, pool);
         }
         updates.liquidated(account, instrumentId, closed, penalty, paid);
+    }
+
+    /** Returns whether none remains that it would cancel. An account that its other orders have put under keeps those that protect it. */
+    private boolean cancelOrders() {
+        boolean noneRemains = massCancels.forLiquidation(account.id(), pool);
+        if (state.version.active() < 7) {
+            return noneRemains;
+        }
+        giveBackTheirMargin();
+        if (noneRemains && !margin.isHealthy(account, pool)) {
+            noneRemains = massCancels.goOnForLiquidation(account.id(), pool);
+            giveBackTheirMargin();
+        }
+        return noneRemains;
+    }
+
+    private void giveBackTheirMargin() {
+        if (pool != CROSS) {
+            margin.isolated.own.of(pool).giveBack();
+        }
     }
 
     /** Cancelling or uncrossing a million orders takes seconds. Most records that close cancel none, or many positions would take as long. */
@@ -230,16 +255,54 @@ public final class Liquidations {
     }
 
     void onTick() {
+        shortfalls.onTick();
         if (state.storage.diskLevel() != DiskLevel.Full) {
             callRoll(ACCOUNTS_PER_TICK);
         }
         state.positions.holders.forgetUnused(state.venue.nowNanos());
     }
 
+    /**
+     * Goes on deleveraging the bankrupt holders of a delisted perpetual, and returns whether none is left. Once their counterparties
+     * have been paid in full, nobody but the venue can bear what the fund cannot.
+     */
+    boolean clear(Instrument delisted) {
+        int last = Math.min(state.accounts.highestRow(), delisted.clearedAccounts() + ACCOUNTS_PER_TICK);
+        mostWork = work() + MOST_WORK_OF_ROLL_CALL;
+        isClearing = true;
+        int cleared = delisted.clearedAccounts();
+        while (cleared < last && clear(delisted, cleared + 1)) {
+            cleared++;
+        }
+        isClearing = false;
+        delisted.setClearedAccounts(cleared);
+        return cleared >= state.accounts.highestRow();
+    }
+
+    /** Returns false if the tick's work ran out first. */
+    private boolean clear(Instrument delisted, int id) {
+        while (state.positions.size(id, delisted.id()) != 0 && !state.spared.include(id)) {
+            account.moveTo(id);
+            findPool(delisted.id());
+            long workBefore = work();
+            if (margin.exact(id, pool).equity() >= 0) {
+                break;
+            }
+            if (workBefore >= mostWork) {
+                return false;
+            }
+            liquidate((short) delisted.id(), null);
+            mostWork -= WORK_OF_STEP;
+            if (work() == workBefore) {
+                break;
+            }
+        }
+        return true;
+    }
+
     private boolean canClose(Instrument perpetual) {
-        return perpetual != null
-                && perpetual.allowsLiquidating(
-                        state.positions.size(account.id(), perpetual.id()), state.venue.nowNanos());
+        long size = perpetual == null ? 0 : state.positions.size(account.id(), perpetual.id());
+        return size != 0 && (isClearing || perpetual.allowsLiquidating(size, state.venue.nowNanos()));
     }
 
     private void close(Instrument perpetual, LiquidateDecoder proposal) {

@@ -66,7 +66,8 @@ public final class Margin {
             visited.moveTo(rows.values[index]);
             int row = chooses ? choices.rowOf(account, visited.id()) : NONE;
             if (row == NONE || !choices.isIsolated(row)) {
-                totals.count(instruments.listed(visited.id()), visited, row == NONE ? 0 : choices.chosenBps(row));
+                int chosenBps = row == NONE ? 0 : choices.chosenBps(row);
+                totals.count(instruments.listed(visited.id()), visited, visited.exposure(), chosenBps);
             }
         }
         return totals;
@@ -146,6 +147,9 @@ public final class Margin {
         if (!ticket.isIsolated()) {
             return meetsInitial(ticket, cost);
         }
+        if (reduceOnly && isolated.keepsOrdersApart()) {
+            return false;
+        }
         long topUp = cost - isolated.spare(ticket);
         return topUp <= 0 || (!reduceOnly && hasFree(ticket.account, Assets.MARGIN_ASSET, ticket.held.unheld(), topUp));
     }
@@ -155,7 +159,10 @@ public final class Margin {
         if (!ticket.isIsolated()) {
             return aboveInitial(ticket.account);
         }
-        return isolated.spare(ticket) + (reduceOnly ? 0 : available(ticket.account));
+        if (reduceOnly) {
+            return isolated.keepsOrdersApart() ? 0 : isolated.spare(ticket);
+        }
+        return isolated.spare(ticket) + available(ticket.account);
     }
 
     /** What the cross pool could give to an isolated one. */
@@ -205,6 +212,15 @@ public final class Margin {
     public long free(Account account, int asset) {
         long unheld = balances.unheld(account.id(), asset);
         return asset == Assets.MARGIN_ASSET ? Math.min(unheld, aboveInitial(account)) : unheld;
+    }
+
+    /** What a correction can take. From version 7, a chosen leverage hides nothing from it. */
+    long toGiveBack(Account account, int asset) {
+        boolean ignoresAChoice = asset == Assets.MARGIN_ASSET && state.version.active() >= 7;
+        long free = ignoresAChoice
+                ? Math.min(cash(account.id()), exact(account.id()).aboveListed())
+                : free(account, asset);
+        return Math.max(0, free);
     }
 
     void addOpen(Ticket ticket, long change) {

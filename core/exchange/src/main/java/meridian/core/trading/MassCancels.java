@@ -4,9 +4,12 @@ import static meridian.core.state.MarginChoices.CROSS;
 import static meridian.core.store.Table.NONE;
 
 import java.util.Arrays;
+import java.util.function.Predicate;
 import meridian.core.state.Account;
 import meridian.core.state.CancelJobs;
 import meridian.core.state.Instrument;
+import meridian.core.state.Order;
+import meridian.core.state.Selection;
 import meridian.core.state.Session;
 import meridian.core.state.State;
 import meridian.core.wire.Input;
@@ -26,17 +29,28 @@ public final class MassCancels {
     private static final int ALL_INSTRUMENTS = 0;
     private static final int TURN_OVER = -1;
 
+    // The kinds of order that some cancels are limited to.
+    private static final Predicate<Order> NOT_REDUCING = order -> !order.isReduceOnly();
+    private static final Predicate<Order> RESTING = order -> !order.isWaiting();
+    private static final Predicate<Order> PLAIN_AND_RESTING = NOT_REDUCING.and(RESTING);
+    /** On one book. All the others are of each of those kinds. */
+    private static final int MOST_WAITING_OR_REDUCING = StopEntry.MAX_ON_A_BOOK + OrderEntry.MAX_REDUCE_ONLY;
+
     private final State state;
     private final Cancels cancels;
     private final Responses responses;
     private final Account account;
     private final Session session;
+    private final Selection selection;
 
     /** By account, how much of its share of the present tick is used. Nothing in it outlasts the tick. */
     private int[] usedOfShare = {};
 
     /** How many more this record may cancel. */
     private int budget;
+    /** Of the orders that the present work takes from one pool, or null if it takes all of its owner's. */
+    private Predicate<Order> kind;
+
     /** By the last job that was begun, in its own record. */
     private int cancelled;
     /** Whether the last job that was worked on has only orders on frozen books left, and has some. */
@@ -48,6 +62,7 @@ public final class MassCancels {
         this.responses = responses;
         this.account = new Account(state.accounts);
         this.session = new Session(state.sessions);
+        this.selection = new Selection(state);
     }
 
     /** @param ifNothing the reason to reject a request that finds nothing to cancel, or null to answer it */
@@ -93,8 +108,27 @@ public final class MassCancels {
     /** Returns whether none is left. There is no job, since the account is proposed again while it is not healthy. */
     boolean forLiquidation(int accountId, int pool) {
         budget = ORDERS_PER_RECORD;
+        return workOnPool(accountId, pool, state.version.active() >= 7 ? NOT_REDUCING : null, CancelReason.Liquidation);
+    }
+
+    /** From version 7 that spares the reduce-only orders. This goes on with those that rest, and returns whether none is left. */
+    boolean goOnForLiquidation(int accountId, int pool) {
+        return workOnPool(accountId, pool, RESTING, CancelReason.Liquidation);
+    }
+
+    /** Cancels the orders that take margin from an account's cross pool, or a record's worth of them. Returns how many. */
+    int forStopLoss(int accountId) {
+        budget = ORDERS_PER_RECORD;
+        workOnPool(accountId, CROSS, PLAIN_AND_RESTING, CancelReason.ReduceOnly);
+        return ORDERS_PER_RECORD - budget;
+    }
+
+    private boolean workOnPool(int accountId, int pool, Predicate<Order> wanted, CancelReason reason) {
         int instrument = pool == CROSS ? ALL_INSTRUMENTS : state.choices.book(pool);
-        return work(accountId, ALL_SESSIONS, instrument, state.venue.sequence(), CancelReason.Liquidation);
+        kind = wanted;
+        boolean finished = work(accountId, ALL_SESSIONS, instrument, Long.MAX_VALUE, reason);
+        kind = null;
+        return finished;
     }
 
     boolean waitsForAuction() {
@@ -225,7 +259,7 @@ public final class MassCancels {
             return session.openOrders() == 0 || workOnBook(instrument, belowId, reason);
         }
         for (int book = nextBook(0); book != 0; book = nextBook(book)) {
-            boolean isSpared = reason == CancelReason.Liquidation && isolates(book);
+            boolean isSpared = (reason == CancelReason.Liquidation || kind != null) && isolates(book);
             if (!isSpared && !workOnBook(book, belowId, reason)) {
                 return false;
             }
@@ -247,11 +281,20 @@ public final class MassCancels {
             waitsForAuction |= hasOrdersOn(book, belowId);
             return true;
         }
-        budget -= cancels.oldest(account, session.id(), book, belowId, budget, reason);
+        budget -= kind == null
+                ? cancels.oldest(account, session.id(), book, belowId, budget, reason)
+                : cancels.oldest(account, session.id(), book, belowId, budget, kind, MOST_WAITING_OR_REDUCING, reason);
         return budget > 0 || !hasOrdersOn(book, belowId);
     }
 
     private boolean hasOrdersOn(int book, long belowId) {
-        return state.openOrders.selectOfSession(account, session.id(), book, belowId, 1, null) > 0;
+        if (kind == null) {
+            return state.openOrders.selectOfSession(account, session.id(), book, belowId, 1, null) > 0;
+        }
+        state.openOrders.selectOfSession(
+                account, session.id(), book, belowId, MOST_WAITING_OR_REDUCING + 1, selection.of(kind));
+        boolean hasAny = selection.close() > 0;
+        selection.discard();
+        return hasAny;
     }
 }

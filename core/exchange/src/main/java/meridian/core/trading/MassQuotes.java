@@ -158,6 +158,9 @@ public final class MassQuotes {
         long hold = Risk.hold(side, price, reservedMark, quantity);
         refusal = risk.check(ticket, price, quantity, hold, false, true);
         if (refusal == null) {
+            refusal = cancels.trimming.checkSparesStopLosses(ticket, price, quantity, true);
+        }
+        if (refusal == null) {
             refusal = entry.checkPostOnly(side, price, TimeInForce.PostOnly);
         }
         if (refusal != null) {

@@ -22,7 +22,7 @@ import meridian.protocol.sbe.TimeInForce;
 /** An incoming order meets the resting ones. */
 final class Matching {
     /** Bounds the work of one record. */
-    private static final int MAX_MEETINGS = 1_000;
+    static final int MAX_MEETINGS = 1_000;
 
     /** An iceberg is paid for once and can be met a hundred times, so takers pay for meetings too. */
     private static final int MEETINGS_PER_UNIT = 8;
@@ -42,6 +42,7 @@ final class Matching {
     private final Settlement settlement;
     private final Cancels cancels;
     private final VoidOrders voids;
+    private final PositionLimits limits;
     private final QuoteProtection protection;
     private final Feed feed;
 
@@ -53,6 +54,7 @@ final class Matching {
     private int meetings;
 
     private boolean releasing;
+    private boolean leftUnfinished;
     private boolean keepsLastTrade;
 
     Matching(State state, Settlement settlement, Cancels cancels, QuoteProtection protection, Feed feed) {
@@ -65,6 +67,7 @@ final class Matching {
         this.settlement = settlement;
         this.cancels = cancels;
         this.voids = new VoidOrders(state);
+        this.limits = new PositionLimits(state);
         this.protection = protection;
         this.feed = feed;
 
@@ -80,7 +83,10 @@ final class Matching {
 
     /** Trades what it can of a trader's order, and rests or cancels the remainder. */
     void match(Ticket incoming) {
-        cancels.trimming.before(incoming, false);
+        int looked = cancels.trimming.before(incoming, false);
+        if (looked > 0 && version.active() >= 7) {
+            charge(incoming, looked / FollowUps.WORK_OF_A_MEETING);
+        }
         matchTrimmed(incoming);
     }
 
@@ -98,6 +104,8 @@ final class Matching {
             incoming.finish();
         } else if (stopped == null && mayRest(incoming.order.timeInForce())) {
             rest(incoming);
+        } else if (stopped == CancelReason.MatchLimit && releasing && version.active() >= 7) {
+            leftUnfinished = true;
         } else {
             cancels.cancel(incoming, Responses.UNSOLICITED, stopped == null ? CancelReason.Unfilled : stopped);
         }
@@ -107,10 +115,16 @@ final class Matching {
     int matchReleased(Ticket stop) {
         int looked = cancels.trimming.before(stop, true);
         meetings = 0;
+        leftUnfinished = false;
         releasing = true;
         matchTrimmed(stop);
         releasing = false;
         return looked + FollowUps.WORK_OF_A_MEETING * meetings;
+    }
+
+    /** Whether the last released order has used up its meetings. It is then still in hand, and must be made to wait again. */
+    boolean leftUnfinished() {
+        return leftUnfinished;
     }
 
     boolean cutsShort(int account) {
@@ -167,12 +181,25 @@ final class Matching {
             if (isVoid) {
                 cancels.cancel(resting, Responses.UNSOLICITED, whyVoid);
             } else if (resting.order.account() != incoming.order.account()) {
-                trade(incoming, takes, wanted, resting.order.joined() >= firstFeedNumber);
+                if (!resting.account.choosesMargin() || keepsToLimit()) {
+                    trade(incoming, takes, wanted, resting.order.joined() >= firstFeedNumber);
+                }
             } else if (preventSelfTrade(incoming.order.selfTradeRule())) {
                 return CancelReason.SelfTrade;
             }
         }
         return null;
+    }
+
+    /** Cuts the resting order to its account's position limit, and returns whether any of it is left. */
+    private boolean keepsToLimit() {
+        Order order = resting.order;
+        long open = order.open();
+        long allowed = limits.bind(resting.side(), order) ? limits.allowed(resting.side(), order, open, 0) : open;
+        if (allowed < open) {
+            cancels.cutTo(resting, allowed, CancelReason.ReduceOnly);
+        }
+        return allowed > 0;
     }
 
     /** Returns whether the incoming order is to be cancelled. */

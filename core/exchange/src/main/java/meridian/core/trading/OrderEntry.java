@@ -127,6 +127,9 @@ public final class OrderEntry {
             matching.charge(ticket, looked / FollowUps.WORK_OF_A_MEETING);
             refusal = risk.check(ticket, price, quantity, hold, true, false);
         }
+        if (refusal == null && mayRest && !reduceOnly) {
+            refusal = cancels.trimming.checkSparesStopLosses(ticket, price, quantity, false);
+        }
         if (refusal == null) {
             refusal = timeInForce == TimeInForce.FillOrKill
                     ? checkFillOrKill(ticket, price, request)
@@ -195,7 +198,7 @@ public final class OrderEntry {
         } else if (price == order.price() && open < order.open()) {
             reduce(ticket, clientOrderId, open);
         } else {
-            refusal = brackets.checkReplace(ticket.instrument(), order, price, 0);
+            refusal = brackets.checkReplace(ticket.side(), order, price, total, 0);
             return refusal != null ? refusal : amend(ticket, clientOrderId, price, open);
         }
         return null;
@@ -235,6 +238,9 @@ public final class OrderEntry {
         long hold = Risk.hold(ticket.side(), price, reservedMark, open);
         risk.setOpen(ticket, 0); // Risk judges the new order as if the old one were gone.
         RejectReason refusal = risk.check(ticket, price, open, hold, order.isReduceOnly(), true);
+        if (refusal == null && !order.isReduceOnly()) {
+            refusal = cancels.trimming.checkSparesStopLosses(ticket, price, open, false);
+        }
         if (refusal == null) {
             refusal = checkPostOnly(ticket.side(), price, order.timeInForce());
         }

@@ -15,7 +15,6 @@ import meridian.core.state.State;
 import meridian.core.state.Storage;
 import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
-import meridian.core.state.Version;
 import meridian.core.wire.Breach;
 import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.RejectReason;
@@ -25,8 +24,9 @@ import meridian.protocol.sbe.RejectReason;
  * cost, so no fill has to ask the account again. docs/solvency.md has the argument.
  */
 final class Risk {
+    final ClosingBudgets closes;
+
     private final Venue venue;
-    private final Version version;
     private final Storage storage;
     private final Margin margin;
     private final MarginChoices choices;
@@ -36,7 +36,7 @@ final class Risk {
     Risk(State state, Margin margin, Breach breach) {
         this.breach = breach;
         this.venue = state.venue;
-        this.version = state.version;
+        this.closes = new ClosingBudgets(state, margin);
         this.storage = state.storage;
         this.margin = margin;
         this.choices = state.choices;
@@ -63,7 +63,7 @@ final class Risk {
         }
         return isClosing(position, side, quantity)
                 ? checkClosing(ticket, quantity, hold, mayRest)
-                : checkOpening(ticket, price, quantity, hold, reduceOnly);
+                : checkOpening(ticket, price, quantity, hold, reduceOnly, mayRest);
     }
 
     /** The most aggressive price within the band at which an order on a perpetual that may not rest has the margin. It never asks the book. */
@@ -74,39 +74,42 @@ final class Risk {
         if (quantity <= 0 || quantity > perpetual.maxQuantity()) {
             return edge;
         }
-        long mark = perpetual.referencePrice();
-        long lossAtEdge = perpetual.up(Math.abs(edge - mark), quantity);
-        long fee = bps(perpetual.up(Math.max(mark, edge), quantity), perpetual.takerFeeBps());
         boolean closing = isClosing(ticket.position, side, quantity);
-        long besidesHold = perpetual.slack() + (closing ? 0 : moreInitial(ticket, quantity));
+        long besidesHold = closing ? perpetual.slack() : marginToOpen(ticket, quantity, perpetual.referencePrice());
         // The estimate of margin answers this without a visit to the positions.
-        long cost = lossAtEdge + fee + besidesHold;
-        if (closing
-                ? !margin.isUnpriced(ticket.account.id()) && margin.meetsInitial(ticket, cost)
-                : margin.mayOpen(ticket, cost, reduceOnly)) {
+        long cost = lossAtEdge(side, quantity) + highestFee(side, quantity) + besidesHold;
+        if (closing ? closes.isAmple(ticket, cost) : margin.mayOpen(ticket, cost, reduceOnly)) {
             return edge;
         }
-        long budget = closing ? closingBudget(ticket, quantity) : margin.forOpening(ticket, reduceOnly) - besidesHold;
-        long forLoss = Math.max(0, budget - fee);
-        return lossAtEdge <= forLoss ? edge : side.edgeAt(perpetual.priceOf(forLoss, quantity));
+        long budget = closing ? closes.of(ticket, quantity) : margin.forOpening(ticket, reduceOnly) - besidesHold;
+        return priceWithin(budget, side, quantity);
     }
 
-    /** What a close that may not rest can spend, and leave its account at initial margin, or else as healthy as it was. */
-    private long closingBudget(Ticket ticket, long quantity) {
-        Instrument perpetual = ticket.instrument();
-        long least = MarginRates.at(perpetual.maintenanceMarginBps(), perpetual, quantity);
-        if (margin.isUnpriced(ticket.account.id()) || !margin.meetsInitial(ticket, 0)) {
-            return least;
+    static long priceWithin(long budget, BookSide side, long quantity) {
+        long forLoss = Math.max(0, budget - highestFee(side, quantity));
+        return lossAtEdge(side, quantity) <= forLoss
+                ? side.bandEdge()
+                : side.edgeAt(side.instrument.priceOf(forLoss, quantity));
+    }
+
+    private static long lossAtEdge(BookSide side, long quantity) {
+        return side.instrument.up(Math.abs(side.bandEdge() - side.instrument.referencePrice()), quantity);
+    }
+
+    private static long highestFee(BookSide side, long quantity) {
+        Instrument book = side.instrument;
+        return bps(book.up(Math.max(book.referencePrice(), side.bandEdge()), quantity), book.takerFeeBps());
+    }
+
+    /** What an order that is not closing costs besides its hold. */
+    private long marginToOpen(Ticket ticket, long quantity, long reservedMark) {
+        if (ticket.isIsolated() && margin.isolated.keepsOrdersApart()) {
+            return margin.isolated.own.of(ticket).wantedWith(ticket.side(), quantity, reservedMark);
         }
-        long freed =
-                MarginRates.at(MarginRates.initialBps(perpetual, ticket.position.exposure(), 0), perpetual, quantity);
-        return Math.max(least, margin.aboveInitial(ticket) + freed - perpetual.slack());
-    }
-
-    private static long moreInitial(Ticket ticket, long quantity) {
         long before = ticket.position.exposure();
         long after = Math.max(ticket.position.exposure(ticket.side()) + quantity, before);
-        return MarginRates.moreInitial(ticket.instrument(), before, after, ticket.chosenBps());
+        return ticket.instrument().slack()
+                + MarginRates.moreInitial(ticket.instrument(), before, after, ticket.chosenBps());
     }
 
     RejectReason checkDisks(Ticket ticket, long quantity) {
@@ -177,6 +180,7 @@ final class Risk {
     private void reserveInIsolation(Ticket ticket, long quantity, long hold) {
         boolean closing = isClosing(ticket.position, ticket.side(), quantity);
         ticket.makePool();
+        ticket.countWorth(0, quantity);
         ticket.hold(hold);
         margin.addOpen(ticket, quantity);
         if (!closing && !ticket.order.isReduceOnly()) {
@@ -205,6 +209,9 @@ final class Risk {
             int feeBps = order.heldFeeBps(side.instrument);
             long before = hold(side, order.price(), order.reservedMark(), order.open(), feeBps);
             ticket.hold((open == 0 ? 0 : hold(side, order.price(), order.reservedMark(), open, feeBps)) - before);
+            if (ticket.isIsolated()) {
+                ticket.countWorth(order.open(), open);
+            }
         }
         order.setOpen(open);
     }
@@ -219,12 +226,13 @@ final class Risk {
                 : breach.of(RejectReason.InsufficientFunds, margin.free(ticket.account, asset), needed);
     }
 
-    private RejectReason checkOpening(Ticket ticket, long price, long quantity, long hold, boolean reduceOnly) {
+    private RejectReason checkOpening(
+            Ticket ticket, long price, long quantity, long hold, boolean reduceOnly, boolean mayRest) {
         Instrument perpetual = ticket.instrument();
         if (!perpetual.trustsIndex(venue.nowNanos()) || margin.isUnpriced(ticket.account.id())) {
             return RejectReason.StaleIndex;
         }
-        if (!perpetual.hasQuorum(venue.nowNanos())) {
+        if (!perpetual.isFedSafely(venue.nowNanos())) {
             return RejectReason.NoPriceQuorum;
         }
         if (!riskWatch.isCurrent()) {
@@ -243,24 +251,19 @@ final class Risk {
         if (ticket.pool() == NONE && !choices.fits(ticket.account.id(), perpetual.id())) {
             return RejectReason.VenueFull;
         }
-        long cost = hold + perpetual.slack() + moreInitial(ticket, quantity);
+        long reservedMark = ticket.isIsolated() ? reservedMark(ticket, price, mayRest) : 0;
+        long cost = hold + marginToOpen(ticket, quantity, reservedMark);
         return margin.mayOpen(ticket, cost, reduceOnly)
                 ? null
                 : breach.of(RejectReason.InsufficientMargin, margin.forOpening(ticket, reduceOnly), cost);
     }
 
-    /** Below initial margin, or when nobody knows the equity, an order pays with the margin that it frees. */
     private RejectReason checkClosing(Ticket ticket, long quantity, long hold, boolean mayRest) {
-        Instrument perpetual = ticket.instrument();
-        if (!margin.isUnpriced(ticket.account.id()) && margin.meetsInitial(ticket, hold + perpetual.slack())) {
-            return null;
-        }
-        long budget = mayRest || version.active() < 6
-                ? MarginRates.at(perpetual.maintenanceMarginBps(), perpetual, quantity)
-                : closingBudget(ticket, quantity);
-        boolean affordable = hold <= budget && margin.meetsMaintenance(ticket, mayRest ? hold : 0);
-        return affordable
+        return closes.affords(ticket, quantity, hold, mayRest)
                 ? null
-                : breach.of(RejectReason.InsufficientMargin, margin.aboveInitial(ticket), hold + perpetual.slack());
+                : breach.of(
+                        RejectReason.InsufficientMargin,
+                        closes.aboveInitial(ticket),
+                        hold + ticket.instrument().slack());
     }
 }

@@ -31,6 +31,10 @@ final class Settlement {
     private final Execution execution;
     private final Ticket imposed;
     private final FillAmounts amounts = new FillAmounts();
+    private final PoolFill poolFill = new PoolFill();
+
+    /** Of the order that the venue is imposing. */
+    private PoolFill.Cause imposedFor = PoolFill.Cause.IMPOSED;
 
     Settlement(State state, Margin margin, Shortfalls shortfalls, AccountUpdates updates, Output output) {
         this.state = state;
@@ -96,15 +100,23 @@ final class Settlement {
 
     /** For the account being liquidated, whose shortfall is dealt with at the end. */
     void settleLiquidated(Ticket ticket, Liquidity liquidity) {
+        imposedFor = PoolFill.Cause.LIQUIDATION;
         fill(ticket, liquidity, 0);
     }
 
     /** Settles an execution that the account did not ask for, reported as a whole order of the venue's making. */
     void impose(Instrument perpetual, int account, Side side, Liquidity liquidity) {
+        imposedFor = PoolFill.Cause.IMPOSED;
         impose(perpetual, account, side, liquidity, 0);
     }
 
-    void impose(Instrument book, int account, Side side, Liquidity liquidity, long fee) {
+    /** @param isPaidFor whether money has been put into the account's pool for it, or taken out */
+    void imposeBust(Instrument book, int account, Side side, long fee, boolean isPaidFor) {
+        imposedFor = isPaidFor ? PoolFill.Cause.PAID_BUST : PoolFill.Cause.BUST;
+        impose(book, account, side, Liquidity.Bust, fee);
+    }
+
+    private void impose(Instrument book, int account, Side side, Liquidity liquidity, long fee) {
         imposed.impose(
                 ImposedOrders.ofSingleFill(execution.id()),
                 account,
@@ -136,6 +148,11 @@ final class Settlement {
         }
         ticket.instrument().addFees(amounts.fee);
         Risk.release(ticket, order.open() - execution.quantity());
+        if (ticket.isIsolated() && margin.isolated.keepsOrdersApart()) {
+            poolFill.funding = amounts.funding;
+            poolFill.gain = amounts.proceeds - amounts.fee;
+            margin.isolated.own.of(ticket).afterFill(poolFill);
+        }
         order.addFill(execution.quantity(), execution.notional());
 
         responses.filled(ticket, execution, liquidity, amounts);
@@ -168,6 +185,9 @@ final class Settlement {
         long released = part(position.cost(), closed, Math.abs(size));
         long opened = part(execution.notional(), quantity - closed, quantity);
 
+        if (ticket.isIsolated()) {
+            describePoolFill(ticket, closed, opened);
+        }
         amounts.funding = position.fundingOwed(perpetual);
         if (amounts.funding != 0) {
             state.venue.addUnmatched(amounts.funding);
@@ -180,6 +200,18 @@ final class Settlement {
         if (ticket.account.hasAttachedOrders()) {
             state.attached.onFill(ticket.order, position.size());
         }
+    }
+
+    private void describePoolFill(Ticket ticket, long closed, long openedNotional) {
+        Position before = ticket.position;
+        boolean mayOpen = !ticket.order.isReduceOnly() && before.plain(ticket.side()) > before.opposite(ticket.side());
+        poolFill.cause =
+                ticket.order.isImposed() ? imposedFor : mayOpen ? PoolFill.Cause.OPENING_ORDER : PoolFill.Cause.ORDER;
+        poolFill.sizeBefore = Math.abs(before.size());
+        poolFill.costBefore = Math.abs(before.cost());
+        poolFill.closed = closed;
+        poolFill.opens = closed < execution.quantity();
+        poolFill.openedNotional = openedNotional;
     }
 
     /** A division costs less than a branch that is a coin toss. */

@@ -24,10 +24,9 @@ import meridian.protocol.sbe.TriggerSource;
 /** Checks the orders that are to wait for a price, and their replaces. Their margin is left to {@link StopReleases}. */
 final class StopEntry {
     /** A waiting order holds nothing, so this is all that bounds how long one account can keep others' stops waiting behind its own. */
-    private static final int MAX_ON_A_BOOK = 200;
+    static final int MAX_ON_A_BOOK = 200;
 
     private final Stops stops;
-    private final StopQueues queues;
     private final AttachedOrders attached;
     private final OpenOrders openOrders;
     private final Footprint footprint;
@@ -38,7 +37,6 @@ final class StopEntry {
 
     StopEntry(State state, OrderEntry entry, Risk risk, Responses responses) {
         this.stops = state.stops;
-        this.queues = state.stopQueues;
         this.attached = state.attached;
         this.openOrders = state.openOrders;
         this.footprint = state.footprint;
@@ -100,7 +98,7 @@ final class StopEntry {
                 attached.addStop(ticket.order, request.attachTo());
             }
             if (peak != 0) {
-                stops.beginTrail(ticket.order, queue, peak);
+                stops.beginTrail(ticket.order, queue, peak, trigger);
             }
             stops.add(ticket.order, request.quantity(), request.triggerKind(), request.triggerSource(), trigger);
             openOrders.add(ticket);
@@ -133,7 +131,7 @@ final class StopEntry {
                     : checkNotReached(ticket.instrument(), stops.queue(order), trigger);
         }
         if (refusal == null) {
-            refusal = entry.brackets.checkReplace(ticket.instrument(), order, price, trigger);
+            refusal = entry.brackets.checkReplace(ticket.side(), order, price, quantity, trigger);
         }
         if (refusal == null) {
             order.setPrice(price);
@@ -164,10 +162,8 @@ final class StopEntry {
     }
 
     private RejectReason checkNotReached(Instrument book, int queue, long trigger) {
-        long extreme = queues.extreme(book, queue);
-        return StopQueues.reaches(queue, extreme, trigger)
-                ? breach.of(RejectReason.WouldTrigger, extreme, trigger)
-                : null;
+        long price = stops.judgingPrice(book, queue);
+        return StopQueues.reaches(queue, price, trigger) ? breach.of(RejectReason.WouldTrigger, price, trigger) : null;
     }
 
     private RejectReason checkRoom(Ticket ticket) {

@@ -42,9 +42,7 @@ final class StrandedStops implements FollowUp {
     @Override
     public int doNext(Instrument book) {
         boolean delisted = book.status() == InstrumentStatus.Delisted;
-        cancels.cancel(
-                stops.firstOrder(queues.firstQueue(book.id())),
-                delisted ? CancelReason.Delisted : CancelReason.RulesChanged);
+        cancels.cancel(stops.nextOrder(book.id()), delisted ? CancelReason.Delisted : CancelReason.RulesChanged);
         return FollowUps.WORK_OF_A_CANCEL;
     }
 }

@@ -9,6 +9,9 @@ public final class Totals {
     private long unrealised;
     private long losses;
     private long initial;
+    /** The part of that which only a chosen leverage asks for. */
+    private long chosen;
+
     private long maintenance;
     private long gross;
     private int positions;
@@ -16,7 +19,7 @@ public final class Totals {
     Totals() {}
 
     void clear() {
-        cash = unrealised = losses = initial = maintenance = gross = positions = 0;
+        cash = unrealised = losses = initial = chosen = maintenance = gross = positions = 0;
     }
 
     /** @param cash the balance less holds */
@@ -24,8 +27,8 @@ public final class Totals {
         this.cash = cash;
     }
 
-    void count(Instrument perpetual, Position position, int chosenBps) {
-        count(perpetual, position, position.exposure(), chosenBps, 1);
+    void count(Instrument perpetual, Position position, long exposure, int chosenBps) {
+        count(perpetual, position, exposure, chosenBps, 1);
     }
 
     /** Counts a position in (1) or out (-1) for a liquidation, so with no orders and at the listed rates. */
@@ -39,7 +42,9 @@ public final class Totals {
         long profit = position.unrealised(perpetual);
         unrealised += sign * profit;
         losses += sign * Math.max(0, -profit);
-        initial += sign * MarginRates.initial(perpetual, exposure, chosenBps);
+        long required = MarginRates.initial(perpetual, exposure, chosenBps);
+        initial += sign * required;
+        chosen += chosenBps == 0 ? 0 : sign * (required - MarginRates.initial(perpetual, exposure, 0));
         maintenance += sign * MarginRates.maintenance(perpetual, exposure);
         gross += sign * perpetual.up(perpetual.referencePrice(), Math.abs(position.size()));
         positions += sign;
@@ -50,6 +55,7 @@ public final class Totals {
         unrealised = other.unrealised;
         losses = other.losses;
         initial = other.initial;
+        chosen = other.chosen;
         maintenance = other.maintenance;
         gross = other.gross;
         positions = other.positions;
@@ -73,6 +79,11 @@ public final class Totals {
 
     long aboveInitial() {
         return Math.subtractExact(equity(), initial);
+    }
+
+    /** The same at the listed rates. Only the opening of orders and withdrawals go by a chosen leverage. */
+    long aboveListed() {
+        return aboveInitial() + chosen;
     }
 
     public long gross() {

@@ -23,6 +23,7 @@ public record Trading(
         FollowUps followUps,
         Delisting delisting,
         Busts busts,
+        Gathering gathering,
         AccountUpdates accountUpdates,
         LeverageEntry leverage,
         IsolatedMargin isolated,
@@ -31,7 +32,7 @@ public record Trading(
     public static Trading of(State state, Margin margin, Output output) {
         Risk risk = new Risk(state, margin, output.responses().breach);
         AccountUpdates updates = new AccountUpdates(state, output);
-        Shortfalls shortfalls = new Shortfalls(state, updates);
+        Shortfalls shortfalls = new Shortfalls(state, margin, updates);
         Settlement settlement = new Settlement(state, margin, shortfalls, updates, output);
         Cancels cancels = new Cancels(state, risk, output);
         MassCancels massCancels = new MassCancels(state, cancels, output.responses());
@@ -42,6 +43,18 @@ public record Trading(
         OrderEntry entry = new OrderEntry(state, risk, matching, cancels, output.responses());
         Attachments attachments = new Attachments(state, cancels, output.responses().breach);
         AuctionCounts counts = new AuctionCounts(state, cancels, output.feed());
+        Gathering gathering = new Gathering(state, margin, updates);
+        Liquidations liquidations = new Liquidations(
+                state,
+                margin,
+                cancels,
+                massCancels,
+                matching,
+                new Takeovers(state, margin, settlement, cancels, output.feed()),
+                deleveraging,
+                shortfalls,
+                updates,
+                output.responses());
         return new Trading(
                 entry,
                 new ExtendedEntry(state, entry, risk, matching, attachments, output.responses()),
@@ -55,27 +68,19 @@ public record Trading(
                 new TimeLimits(state, output.responses().breach),
                 voidCancels,
                 new IndexPrices(state, new MarkPrices(state, cancels), output.feed()),
-                new Liquidations(
-                        state,
-                        margin,
-                        cancels,
-                        massCancels,
-                        matching,
-                        new Takeovers(state, margin, settlement, cancels, output.feed()),
-                        deleveraging,
-                        shortfalls,
-                        updates,
-                        output.responses()),
+                liquidations,
                 new AuctionClock(state, counts, output.feed()),
                 new FollowUps(
                         state,
                         attachments,
                         counts,
                         new Uncrossing(state, counts, risk, settlement, matching, cancels, output),
-                        new StopReleases(state, entry, risk, matching, cancels, attachments, output.responses()),
+                        new StopReleases(
+                                state, entry, risk, matching, cancels, massCancels, attachments, output.responses()),
                         new StrandedStops(state, cancels)),
-                new Delisting(state, cancels, settlement),
-                new Busts(state, margin, settlement, cancels, updates),
+                new Delisting(state, cancels, settlement, liquidations),
+                new Busts(state, margin, gathering, settlement, cancels, updates),
+                gathering,
                 updates,
                 new LeverageEntry(state, margin, output.responses().breach),
                 margin.isolated,

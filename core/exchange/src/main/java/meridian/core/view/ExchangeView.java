@@ -259,11 +259,12 @@ public abstract class ExchangeView {
             return null;
         }
         Instrument perpetual = state.instruments.listed(instrumentId);
-        long exposure = position.exposure();
+        int pool = state.choices.poolOf(accountId, instrumentId);
+        long exposure = pool == MarginChoices.CROSS ? position.exposure() : margin.isolated.exposure(position);
         long more = MarginRates.maintenance(perpetual, maintenanceBps, tierQuantity, exposure)
                 - MarginRates.maintenance(
                         perpetual, perpetual.maintenanceMarginBps(), perpetual.tierQuantity(), exposure);
-        Totals totals = margin.exact(accountId, state.choices.poolOf(accountId, instrumentId));
+        Totals totals = margin.exact(accountId, pool);
         return new AmendedMarginView(
                 accountId, position.size(), totals.equity(), totals.maintenance(), totals.maintenance() + more);
     }

@@ -41,6 +41,7 @@ public final class MarginReader {
     private final Position position;
     private final Order order;
     private final BackstopRoom backstop;
+    private final Margin margin;
     private final MarginTerms[] terms = new MarginTerms[ExchangeView.MAX_INSTRUMENT_ID + 1];
     private final int[] amendmentsSeen = new int[terms.length];
     private MarginVisitor visitor;
@@ -52,6 +53,7 @@ public final class MarginReader {
 
     MarginReader(State state, Margin margin, MarginVisitor first) {
         backstop = new BackstopRoom(state, margin);
+        this.margin = margin;
         visitor = first;
         this.state = state;
         touched = state.touched;
@@ -189,12 +191,14 @@ public final class MarginReader {
     private void visitAccount(int id, int likelyCashRow, boolean whole) {
         account.moveTo(id);
         long cash = state.balances.cash(id, likelyCashRow);
-        visitor.onAccount(
-                id, cash, account.openOrders() > state.choices.allOrders(account), account.liquidationCount(), whole);
+        // Nearly all accounts have never been liquidated, and are spared the search.
+        boolean keepsStops = account.liquidationCount() != 0 && state.version.active() >= 7;
+        int beyondReach = state.choices.allOrders(account) + (keepsStops ? state.stops.reducingInCrossPool(id) : 0);
+        visitor.onAccount(id, cash, account.openOrders() > beyondReach, account.liquidationCount(), whole);
     }
 
     private void visitInCrossPool(int perpetual) {
-        visitPosition(perpetual, state.choices.poolOf(account, perpetual) == MarginChoices.CROSS);
+        visitPosition(perpetual, state.choices.poolOf(account, perpetual) == MarginChoices.CROSS, position.exposure());
     }
 
     /** The mode may have changed since the visitor last heard of the book, so it hears of both pools. */
@@ -204,14 +208,13 @@ public final class MarginReader {
         if (row != NONE) {
             boolean hasOrders = choices.isIsolated(row) && (position.buys() | position.sells()) != 0;
             visitor.onIsolatedPool(account.id(), choices.cash(row), hasOrders, choices.liquidationCount(account, row));
-            visitPosition(perpetual, choices.isIsolated(row));
+            visitPosition(perpetual, choices.isIsolated(row), margin.isolated.exposure(position));
         }
     }
 
-    private void visitPosition(int perpetual, boolean isInPool) {
+    private void visitPosition(int perpetual, boolean isInPool, long exposure) {
         if (isInPool) {
-            visitor.onPosition(
-                    perpetual, position.size(), position.cost(), position.paidFundingIndex(), position.exposure());
+            visitor.onPosition(perpetual, position.size(), position.cost(), position.paidFundingIndex(), exposure);
         } else {
             visitor.onPosition(perpetual, 0, 0, 0, 0);
         }

@@ -277,7 +277,18 @@ public final class KnownVersions {
 
     private static final ClusterVersion SEVEN = new ClusterVersion(7, 2)
             // A liquidation that an operator has rejected.
-            .withState("sparedAccount");
+            .withState("sparedAccount")
+            // An isolated position's own margin.
+            .withState("marginChoice.own")
+            .withState("marginChoice.reserve")
+            // Stops.
+            .withState("stop.whole")
+            .withState("stop.fixed")
+            .withState("stop.unfinished")
+            // Busts, delistings and feeds.
+            .withState("borneLoss")
+            .withState("instrument.clearedAccounts")
+            .withState("instrument.tooFewFeeds");
 
     public static final ClusterVersions ALL = new ClusterVersions(new ClusterVersion(3, 2), FOUR, FIVE, SIX, SEVEN);
 

@@ -1,0 +1,115 @@
+package meridian.core.trading;
+
+import static meridian.core.state.MarginChoices.CROSS;
+import static meridian.core.store.Table.NONE;
+
+import meridian.core.state.Account;
+import meridian.core.state.Assets;
+import meridian.core.state.BookSide;
+import meridian.core.state.Instrument;
+import meridian.core.state.MarginChoices;
+import meridian.core.state.Position;
+import meridian.core.state.Sides;
+import meridian.core.state.State;
+import meridian.protocol.sbe.RejectReason;
+
+/** What a bust on a perpetual does to one side's pool. It changes nothing. */
+final class BustMargins {
+    /**
+     * @param gain in equity, which may be negative
+     * @param toFees what it repays of earlier payments, out of the gain
+     * @param toFund likewise of its shortfalls
+     * @param lack what it needs after those and the top-up
+     */
+    record Effect(long gain, long toFees, long toFund, long topUp, long lack) {
+        static final Effect NOTHING = new Effect(0, 0, 0, 0, 0);
+    }
+
+    private final State state;
+    private final MarginChoices choices;
+    private final Margin margin;
+    private final Account account;
+    private final Position position;
+
+    BustMargins(State state, Margin margin) {
+        this.state = state;
+        this.choices = state.choices;
+        this.margin = margin;
+        this.account = new Account(state.accounts);
+        this.position = new Position(state.positions);
+    }
+
+    RejectReason checkLimits(Instrument perpetual, int id, long change) {
+        position.find(id, perpetual.id());
+        account.moveTo(id);
+        boolean passesLimit = state.version.active() >= 7
+                ? opensBeyondLimit(perpetual, change)
+                : exposureAfter(change) > Math.max(position.exposure(), perpetual.maxQuantity());
+        if (passesLimit) {
+            return RejectReason.PositionLimit;
+        }
+        boolean needsChoice = choices.poolOf(account, perpetual.id()) == NONE;
+        return needsChoice && !choices.fits(id, perpetual.id()) ? RejectReason.VenueFull : null;
+    }
+
+    private boolean opensBeyondLimit(Instrument perpetual, long change) {
+        BookSide side = perpetual.side(Sides.closing(-change));
+        long held = side.signed(position.size() + change);
+        return held > 0 && held + position.open(side) > choices.mostExposure(account, perpetual);
+    }
+
+    /** @param money what the account gets for that change of its position */
+    Effect of(Instrument perpetual, int id, long change, long money, long executionId) {
+        int pool = choices.poolOf(account.moveTo(id), perpetual.id());
+        Totals now = new Totals();
+        if (pool != NONE) {
+            now.copy(margin.exact(id, pool));
+        }
+        position.find(id, perpetual.id());
+        long mark = perpetual.referencePrice();
+        long gain = perpetual.down(mark, position.size() + change) - perpetual.down(mark, position.size()) + money;
+        int chosenBps = choices.chosenBps(choices.rowOf(id, perpetual.id()));
+        if (state.version.active() < 7) {
+            long lack = Math.max(0, neededBeforeVersionSeven(perpetual, now, change, chosenBps) - gain);
+            long topUp = pool == CROSS ? 0 : Math.min(lack, margin.available(account));
+            return new Effect(gain, 0, 0, topUp, lack - topUp);
+        }
+        long toFees = Math.min(Math.max(0, gain), state.losses.toFees(id, Assets.MARGIN_ASSET));
+        long owedToFund = pool == NONE ? 0 : state.losses.toFund(id, pool, executionId);
+        long toFund = Math.min(Math.max(0, gain) - toFees, owedToFund);
+        long kept = gain - toFees - toFund;
+        long before = pool == CROSS ? position.exposure() : Math.abs(position.size());
+        long after = pool == CROSS ? exposureAfter(change) : Math.abs(position.size() + change);
+        long lack = Math.max(0, needed(perpetual, now, before, after) - kept);
+        long asChosen = MarginRates.moreInitial(perpetual, before, after, chosenBps) - Math.max(0, now.aboveInitial());
+        long wanted = after > before ? Math.max(lack, asChosen - kept) : lack;
+        long topUp = pool == CROSS ? 0 : Math.min(wanted, margin.toGiveBack(account, Assets.MARGIN_ASSET));
+        return new Effect(gain, toFees, toFund, topUp, Math.max(0, lack - topUp));
+    }
+
+    /** The gain that leaves it no further below initial margin, maintenance margin or zero than it was. Its other losses are its own. */
+    private static long needed(Instrument perpetual, Totals now, long before, long after) {
+        long forInitial = MarginRates.moreInitial(perpetual, before, after, 0) - Math.max(0, now.aboveListed());
+        long forMaintenance = moreMaintenance(perpetual, before, after) - Math.max(0, now.aboveMaintenance());
+        return Math.max(Math.max(forInitial, forMaintenance), -Math.max(0, now.equity()));
+    }
+
+    /** The pool had to end healthy, and more exposure needed all of the initial margin. */
+    private long neededBeforeVersionSeven(Instrument perpetual, Totals now, long change, int chosenBps) {
+        long before = position.exposure();
+        long after = exposureAfter(change);
+        long forInitial = after > before
+                ? MarginRates.moreInitial(perpetual, before, after, chosenBps) - now.aboveInitial()
+                : MarginRates.moreInitial(perpetual, before, after, 0) - Math.max(0, now.aboveInitial());
+        return Math.max(forInitial, moreMaintenance(perpetual, before, after) - now.aboveMaintenance());
+    }
+
+    private static long moreMaintenance(Instrument perpetual, long before, long after) {
+        return MarginRates.maintenance(perpetual, after) - MarginRates.maintenance(perpetual, before);
+    }
+
+    private long exposureAfter(long change) {
+        long size = position.size() + change;
+        return Math.max(position.buys() + Math.max(size, 0), position.sells() + Math.max(-size, 0));
+    }
+}

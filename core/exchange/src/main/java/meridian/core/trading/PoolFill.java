@@ -1,0 +1,34 @@
+package meridian.core.trading;
+
+/** What {@link OwnMargins} must know of a fill in an isolated pool. One is used again for each. */
+final class PoolFill {
+    enum Cause {
+        /** A trader's order that could only close. */
+        ORDER,
+        OPENING_ORDER,
+        LIQUIDATION,
+        /** Deleveraging, for a counterparty, or a delisting. */
+        IMPOSED,
+        BUST,
+        /** One for which money has been put into the pool or taken out. */
+        PAID_BUST;
+
+        /** Whether the position can have shrunk under orders that were to close it. */
+        boolean mayTurnClosesIntoOpenings() {
+            return this == IMPOSED || this == BUST || this == PAID_BUST;
+        }
+    }
+
+    Cause cause = Cause.ORDER;
+
+    // These two have no sign.
+    long sizeBefore;
+    long costBefore;
+
+    long closed;
+    boolean opens;
+    long openedNotional;
+    long funding;
+    /** The proceeds less the fee. */
+    long gain;
+}
