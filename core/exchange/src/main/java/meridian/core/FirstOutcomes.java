@@ -110,6 +110,7 @@ final class FirstOutcomes {
             }
             breach.copyTo(refusal, fix.isInTurn() ? reports.request.faultyTag() : 0, first);
             first.setUnplaced(!hasPlace(session));
+            fix.copyReplacedTagTo(first.original);
             state.tagMemory.addRejection(session, tag, first);
         } else if (first.rejection() == null) {
             return breach.naming(RejectReason.DuplicateTag, first);

@@ -43,6 +43,7 @@ final class FixRequests {
     private final Order order;
     private final Tag tag = new Tag();
     private final Tag lastName = new Tag();
+    private final Tag original = new Tag();
     private boolean isInTurn;
     private boolean isCopyOfAnOrder;
     private boolean isUndecided;
@@ -124,6 +125,13 @@ final class FixRequests {
         flaw = reason;
     }
 
+    /** If the present request is a replace that has named an order. */
+    void copyReplacedTagTo(Tag tagOfOrder) {
+        if (isInTurn && request.kind() == FixRequestKind.Replace && isNamed && state.version.finalised() >= 7) {
+            tagOfOrder.setWords(original);
+        }
+    }
+
     /** This copy is rejected, but the engine must not take that for the fate of its order. */
     void leaveUndecided() {
         isUndecided = true;
@@ -163,8 +171,7 @@ final class FixRequests {
         if (!lastName.pack() || lastName.isEmpty() || tags.lookUp(account.id(), lastName, named)) {
             return;
         }
-        request.getOrigClOrdId(tag.bytes, 0);
-        if (lookUp() && !named.isOpen()) {
+        if (lookUpOriginal() && !named.isOpen()) {
             state.tagMemory.addName(account.id(), lastName, named);
         }
     }
@@ -177,8 +184,7 @@ final class FixRequests {
         boolean namesAnOrder =
                 kind == FixRequestKind.Cancel || kind == FixRequestKind.Replace || kind == FixRequestKind.Status;
         if (namesAnOrder && !(isCopyOfAnOrder && request.resent() == Flag.Yes)) {
-            request.getOrigClOrdId(tag.bytes, 0);
-            isNamed = lookUp() && named.session() == session.id();
+            isNamed = lookUpOriginal() && (named.session() == session.id() || state.version.active() >= 7);
         }
         if (isDuplicate) {
             return RejectReason.DuplicateTag;
@@ -189,7 +195,7 @@ final class FixRequests {
         if (kind == FixRequestKind.Status) {
             return isNamed ? null : RejectReason.UnknownOrder;
         }
-        RejectReason refusal = namesAnOrder ? checkChange(kind) : null;
+        RejectReason refusal = namesAnOrder ? checkChange(session, kind) : null;
         return refusal != null || hasCargoFor(kind) ? refusal : RejectReason.Malformed;
     }
 
@@ -197,14 +203,28 @@ final class FixRequests {
         return tag.pack() && tags.lookUp(account.id(), tag, named);
     }
 
+    /** An engine names an order by its last replace without waiting for the answer, so one that was rejected names the order too. */
+    private boolean lookUpOriginal() {
+        request.getOrigClOrdId(original.bytes, 0);
+        boolean isKnown = original.pack() && tags.lookUp(account.id(), original, named);
+        if (isKnown && named.rejection() != null && !named.original.isEmpty()) {
+            original.setWords(named.original);
+            isKnown = tags.lookUp(account.id(), original, named);
+        }
+        return isKnown && named.rejection() == null;
+    }
+
     private boolean pickUp() {
         return named.isOpen() && state.openOrders.find(account, named.session(), named.orderRef(), order);
     }
 
     /** The front end has scaled the numbers for the instrument that was named, so that must be the order's. */
-    private RejectReason checkChange(FixRequestKind kind) {
+    private RejectReason checkChange(Session session, FixRequestKind kind) {
         if (!isNamed || !pickUp()) {
             return RejectReason.UnknownOrder;
+        }
+        if (order.session() != session.id()) {
+            return RejectReason.NotPermitted;
         }
         if (request.instrumentId() != order.instrument() || request.code() != '0' + order.sideCode()) {
             return RejectReason.InvalidField;

@@ -185,6 +185,43 @@ class FixRequestsTest {
     }
 
     @Test
+    void aRejectedReplaceStillNamesItsOrder() throws IOException {
+        buy("a", 5, 98);
+        replace("b", "a", 5_000, 99);
+        replace("c", "b", 6_000, 99);
+        hears("Refused c/b: 0 filled and 5 open of 5, refusal " + RejectReason.InsufficientFunds.value());
+        exchange.goOnBesideACopy();
+
+        cancel("d", "c");
+
+        exchange.expectBids(SPOT);
+    }
+
+    @Test
+    void alsoOneThatHasBeenFilled() {
+        buy("a", 5, 98);
+        bob.sells(5).at(98);
+        replace("b", "a", 6, 98);
+
+        cancel("c", "b");
+
+        hears("Refused c/b: 5 filled and 0 open of 5, refusal " + RejectReason.UnknownOrder.value());
+    }
+
+    @Test
+    void anOrderOfAnotherSessionIsDescribedAsItStands() {
+        exchange.session(alice.account(), SPOT, session -> {})
+                .buys(5)
+                .tagged("a")
+                .at(98);
+
+        cancel("b", "a");
+
+        hears("Refused b/a: 0 filled and 5 open of 5, refusal " + RejectReason.NotPermitted.value());
+        exchange.expectBids(SPOT, level(5, 98));
+    }
+
+    @Test
     void soIsARejectedReplace() {
         buy("a", 5, 98);
         replace("b", "a", 5_000, 99);

@@ -9,7 +9,8 @@ import meridian.core.store.Layout;
 
 /**
  * By Clearing session: a recent loss of reports, and which of the programs that share the session have learnt of it. It ends with the
- * retention period, after which a program that was told to void reports could no longer fetch them again.
+ * retention period, after which a program that was told to void reports could no longer fetch them again. From cluster version 7 it then
+ * <i>lingers</i> for the programs that have never been told.
  */
 public final class RecoveryNotices extends DenseTable {
     private static final int MOST_PROGRAMS = 8;
@@ -58,7 +59,7 @@ public final class RecoveryNotices extends DenseTable {
     }
 
     public void onTold(int session, int program) {
-        if (firstLostReport(session) == 0) {
+        if (firstLostReport(session) == 0 && !lingers(session)) {
             return;
         }
         int place = 0;
@@ -71,14 +72,24 @@ public final class RecoveryNotices extends DenseTable {
         put(session, 0, program, 0);
     }
 
-    /** By each program that has learnt of a loss: the first report of any later loss, or 0. */
+    /** By each program that has learnt of a loss: the first report of any later loss, or 0. Program 0 stands for all others while it lingers. */
     public Map<Integer, Long> told(int session) {
         Map<Integer, Long> programs = new TreeMap<>();
-        for (int place = 0; place < MOST_PROGRAMS && firstLostReport(session) != 0; place++) {
+        for (int place = 0; place < MOST_PROGRAMS && (firstLostReport(session) != 0 || lingers(session)); place++) {
             programs.put(getInt(session, TOLD[place]), get(session, LOST_SINCE[place]));
         }
         programs.remove(0);
+        if (lingers(session)) {
+            programs.put(0, get(session, FIRST_LOST_REPORT));
+        }
         return programs;
+    }
+
+    private boolean lingers(int session) {
+        return state.version.active() >= 7
+                && exists(session)
+                && is(session, FIRST_LOST_REPORT)
+                && firstLostReport(session) == 0;
     }
 
     private void put(int session, int place, int program, long lostSince) {

@@ -66,6 +66,10 @@ public final class Tag {
         words[3] = fourth;
     }
 
+    public void setWords(Tag other) {
+        System.arraycopy(other.words, 0, words, 0, WORDS);
+    }
+
     public boolean isEmpty() {
         return words[0] == 0;
     }

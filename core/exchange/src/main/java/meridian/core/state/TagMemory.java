@@ -28,6 +28,8 @@ public final class TagMemory implements TagPages.Entries {
     private static final int MOVE = 3;
     /** An order that has traded or been renamed, or whose numbers are too great for the short form. */
     private static final int WHOLE = 4;
+    /** A rejection, and then the words of the tag that its request named. */
+    private static final int REJECTED_REPLACE = 5;
 
     private static final int SHORT_WORDS = 4;
     private static final int WHOLE_WORDS = 7;
@@ -119,7 +121,12 @@ public final class TagMemory implements TagPages.Entries {
                 | DETAIL.pack(outcome.detail)
                 | FAULTY_TAG.pack(outcome.faultyTag);
         Kind kind = outcome.isUnplaced ? Kind.UNPLACED : Kind.UNTRADED;
-        finish(begin(session.id(), kind, REJECTED, fields, outcome.allowed, outcome.actual));
+        int form = outcome.original.isEmpty() ? REJECTED : REJECTED_REPLACE;
+        int at = begin(session.id(), kind, form, fields, outcome.allowed, outcome.actual);
+        for (int word = SHORT_WORDS; word < wordsOf(form); word++) {
+            pages.write(at + word, outcome.original.words[word - SHORT_WORDS]);
+        }
+        finish(at);
     }
 
     /** Null unless the account has made a move with this one's reference. */
@@ -188,10 +195,13 @@ public final class TagMemory implements TagPages.Entries {
             if (at == HashIndex.NONE) {
                 return isKnown;
             }
-            if (get(at, FORM) == REJECTED) {
+            if (get(at, FORM) == REJECTED || get(at, FORM) == REJECTED_REPLACE) {
                 RejectReason reason = RejectReason.get((short) get(at, REASON));
                 into.setRejection(
                         reason, get(at, DETAIL), pages.read(at + 2), pages.read(at + 3), (int) get(at, FAULTY_TAG));
+                for (int word = SHORT_WORDS; word < words(at); word++) {
+                    into.original.words[word - SHORT_WORDS] = pages.read(at + word);
+                }
                 into.isUnplaced = pages.isUnplacedAt(at);
                 if (!into.isUnplaced) {
                     return true;
@@ -314,7 +324,7 @@ public final class TagMemory implements TagPages.Entries {
 
     /** Writes an entry's first four words, with the fingerprint in hand, and returns its address. */
     private int begin(int session, Kind kind, int form, long fields, long third, long fourth) {
-        int at = pages.reserve(session, kind, form == WHOLE ? WHOLE_WORDS : SHORT_WORDS);
+        int at = pages.reserve(session, kind, wordsOf(form));
         pages.write(at, print);
         pages.write(at + 1, printEnd | FORM.pack(form) | fields);
         pages.write(at + 2, third);
@@ -340,7 +350,11 @@ public final class TagMemory implements TagPages.Entries {
     }
 
     private int words(int at) {
-        return get(at, FORM) == WHOLE ? WHOLE_WORDS : SHORT_WORDS;
+        return wordsOf(get(at, FORM));
+    }
+
+    private static int wordsOf(long form) {
+        return form == WHOLE ? WHOLE_WORDS : form == REJECTED_REPLACE ? SHORT_WORDS + Tag.WORDS : SHORT_WORDS;
     }
 
     private long get(int at, Field field) {

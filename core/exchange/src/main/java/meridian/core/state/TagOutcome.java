@@ -18,6 +18,9 @@ public final class TagOutcome {
     int faultyTag;
     boolean isUnplaced;
 
+    /** Empty, except for a rejected FIX replace. It is then a tag of the order that was to be replaced. */
+    public final Tag original = new Tag();
+
     long orderId;
     int session;
     long orderRef;
@@ -43,6 +46,7 @@ public final class TagOutcome {
         allowed = allowedValue;
         actual = actualValue;
         faultyTag = fixTag;
+        original.setWords(0, 0, 0, 0);
         orderId = orderRef = session = 0;
         isOpen = false;
     }
