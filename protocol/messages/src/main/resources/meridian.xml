@@ -181,6 +181,8 @@
       <validValue name="OrdersOpen" sinceVersion="6">107</validValue>
       <validValue name="AccessUnconfirmed" sinceVersion="6">120</validValue>
       <validValue name="ClocksInDoubt" sinceVersion="6">121</validValue>
+      <validValue name="AlreadyRefused" sinceVersion="7">130</validValue>
+      <validValue name="LossUnpaid" sinceVersion="7">131</validValue>
     </enum>
     <enum name="LogonBar" encodingType="uint8" sinceVersion="5">
       <validValue name="None" sinceVersion="5">0</validValue>
@@ -535,6 +537,7 @@
     <field name="amount" id="4" type="int64"/>
     <field name="reference" id="5" type="int64"/>
     <field name="referenceText" id="6" type="ReferenceText" sinceVersion="3"/>
+    <field name="unless" id="7" type="int64" sinceVersion="7"/>
   </sbe:message>
   <sbe:message name="Withdraw" id="26">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -543,6 +546,7 @@
     <field name="amount" id="4" type="int64"/>
     <field name="reference" id="5" type="int64"/>
     <field name="referenceText" id="6" type="ReferenceText" sinceVersion="3"/>
+    <field name="unless" id="7" type="int64" sinceVersion="7"/>
   </sbe:message>
   <sbe:message name="FundInsurance" id="27">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -554,6 +558,7 @@
     <field name="clientOrderId" id="1" type="int64"/>
     <field name="reference" id="2" type="int64"/>
     <field name="referenceText" id="3" type="ReferenceText"/>
+    <field name="unless" id="4" type="int64" sinceVersion="7"/>
   </sbe:message>
   <sbe:message name="BustTrade" id="53" sinceVersion="6">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -566,6 +571,7 @@
     <field name="buyerId" id="8" type="int32"/>
     <field name="sellerId" id="9" type="int32"/>
     <field name="instrumentId" id="10" type="int16"/>
+    <field name="unless" id="11" type="int64" sinceVersion="7"/>
   </sbe:message>
   <sbe:message name="SetInstrumentStatus" id="28">
     <field name="clientOrderId" id="1" type="int64"/>

@@ -211,13 +211,15 @@ public abstract class OperatorRequests {
 
     private CompletableFuture<Response.Done> deposit(
             int accountId, int assetId, long amount, ReferenceFields reference) {
-        return call(buffer -> reference.leaveOutEmptyText(new DepositEncoder()
-                .wrapAndApplyHeader(buffer, 0, header())
-                .accountId(accountId)
-                .assetId(int16(assetId))
-                .amount(amount)
-                .reference(reference.number())
-                .referenceText(reference.text())));
+        return call(buffer -> reference.leaveOutEmptyText(
+                new DepositEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .accountId(accountId)
+                        .assetId(int16(assetId))
+                        .amount(amount)
+                        .reference(reference.number())
+                        .referenceText(reference.text()),
+                DepositEncoder.referenceTextEncodingOffset()));
     }
 
     /**
@@ -236,13 +238,15 @@ public abstract class OperatorRequests {
 
     private CompletableFuture<Response.Done> withdraw(
             int accountId, int assetId, long amount, ReferenceFields reference) {
-        return call(buffer -> reference.leaveOutEmptyText(new WithdrawEncoder()
-                .wrapAndApplyHeader(buffer, 0, header())
-                .accountId(accountId)
-                .assetId(int16(assetId))
-                .amount(amount)
-                .reference(reference.number())
-                .referenceText(reference.text())));
+        return call(buffer -> reference.leaveOutEmptyText(
+                new WithdrawEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .accountId(accountId)
+                        .assetId(int16(assetId))
+                        .amount(amount)
+                        .reference(reference.number())
+                        .referenceText(reference.text()),
+                WithdrawEncoder.referenceTextEncodingOffset()));
     }
 
     /** Adds to the insurance fund, with a reference as for {@link #deposit(int, int, long, String)}. */
@@ -256,11 +260,13 @@ public abstract class OperatorRequests {
     }
 
     private CompletableFuture<Response.Done> fundInsurance(long amount, ReferenceFields reference) {
-        return call(buffer -> reference.leaveOutEmptyText(new FundInsuranceEncoder()
-                .wrapAndApplyHeader(buffer, 0, header())
-                .amount(amount)
-                .reference(reference.number())
-                .referenceText(reference.text())));
+        return call(buffer -> reference.leaveOutEmptyText(
+                new FundInsuranceEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .amount(amount)
+                        .reference(reference.number())
+                        .referenceText(reference.text()),
+                FundInsuranceEncoder.referenceTextEncodingOffset()));
     }
 
     /** Takes back the deposit with that reference, once. The venue's fee balance pays what the account no longer has free. */

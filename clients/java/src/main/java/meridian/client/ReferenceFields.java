@@ -24,10 +24,10 @@ record ReferenceFields(long number, String text) {
         return new ReferenceFields(0, text);
     }
 
-    /** The text is the last field, and a request costs allowance by its length. */
-    void leaveOutEmptyText(MessageEncoderFlyweight transfer) {
+    /** A request costs allowance by its length, so it ends before a text that is empty and that nothing follows. */
+    void leaveOutEmptyText(MessageEncoderFlyweight transfer, int textOffset) {
         if (text.isEmpty()) {
-            new MessageHeaderEncoder().wrap(transfer.buffer(), 0).blockLength(transfer.sbeBlockLength() - TEXT_BYTES);
+            new MessageHeaderEncoder().wrap(transfer.buffer(), 0).blockLength(textOffset);
         }
     }
 }

@@ -102,6 +102,7 @@ final class Routes {
 
     private final Template[] templates = new Template[LoginDecoder.TEMPLATE_ID];
     private final Input input;
+    private final State state;
     private final Ticket ticket;
     private final Session session;
     private final Responses responses;
@@ -128,6 +129,7 @@ final class Routes {
             OnceRequests once,
             Supplier<RejectReason> barred) {
         this.input = input;
+        this.state = state;
         this.ticket = sender;
         this.session = sender.session;
         this.responses = responses;
@@ -191,9 +193,19 @@ final class Routes {
         if (refusal == null && session.isOutdated() && input.observedAt() != 0) {
             return RejectReason.StaleIndex;
         }
+        if (refusal == null && session.isOutdated() && mayRestOnLostRecords()) {
+            return RejectReason.VenueRestarted;
+        }
         return refusal != null
                 ? refusal
                 : templates[input.templateId()].handler().on(clientOrderId);
+    }
+
+    /** An operator names assets and accounts by IDs that it has read, and which may since have gone to others. */
+    private boolean mayRestOnLostRecords() {
+        return state.version.active() >= 7
+                && session.kind() == SessionKind.Operator
+                && state.timelines.anyFollowsALoss();
     }
 
     RejectReason checkForm() {
@@ -365,16 +377,22 @@ final class Routes {
     }
 
     private void routeCorrections(Corrections corrections) {
-        operator(
+        routeExtended(
                 ReverseDepositDecoder.TEMPLATE_ID,
+                ReverseDepositDecoder.unlessEncodingOffset(),
                 ReverseDepositDecoder.BLOCK_LENGTH,
-                new ReverseDepositDecoder()::wrap,
-                request -> corrections.onReverseDeposit(session.id(), request));
-        operator(
+                bit(SessionKind.Operator),
+                withDone(
+                        input.bind(new ReverseDepositDecoder()::wrap),
+                        request -> corrections.onReverseDeposit(session.id(), request)));
+        routeExtended(
                 BustTradeDecoder.TEMPLATE_ID,
+                BustTradeDecoder.unlessEncodingOffset(),
                 BustTradeDecoder.BLOCK_LENGTH,
-                new BustTradeDecoder()::wrap,
-                request -> corrections.onBustTrade(session.id(), request));
+                bit(SessionKind.Operator),
+                withDone(
+                        input.bind(new BustTradeDecoder()::wrap),
+                        request -> corrections.onBustTrade(session.id(), request)));
     }
 
     private void routeBackstop(BackstopTerms terms) {
@@ -469,18 +487,19 @@ final class Routes {
                 withDone(input.bind(new MoveFundsDecoder()::wrap), request -> treasury.onMoveFunds(session, request)));
         routeExtended(
                 DepositDecoder.TEMPLATE_ID,
-                DepositDecoder.referenceTextEncodingOffset(),
-                DepositDecoder.BLOCK_LENGTH,
                 bit(SessionKind.Operator),
-                withDone(input.bind(new DepositDecoder()::wrap), request -> treasury.onDeposit(session.id(), request)));
+                withDone(input.bind(new DepositDecoder()::wrap), request -> treasury.onDeposit(session.id(), request)),
+                DepositDecoder.referenceTextEncodingOffset(),
+                DepositDecoder.unlessEncodingOffset(),
+                DepositDecoder.BLOCK_LENGTH);
         routeExtended(
                 WithdrawDecoder.TEMPLATE_ID,
-                WithdrawDecoder.referenceTextEncodingOffset(),
-                WithdrawDecoder.BLOCK_LENGTH,
                 bit(SessionKind.Operator),
                 withDone(
-                        input.bind(new WithdrawDecoder()::wrap),
-                        request -> treasury.onWithdraw(session.id(), request)));
+                        input.bind(new WithdrawDecoder()::wrap), request -> treasury.onWithdraw(session.id(), request)),
+                WithdrawDecoder.referenceTextEncodingOffset(),
+                WithdrawDecoder.unlessEncodingOffset(),
+                WithdrawDecoder.BLOCK_LENGTH);
         routeExtended(
                 FundInsuranceDecoder.TEMPLATE_ID,
                 FundInsuranceDecoder.referenceTextEncodingOffset(),

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** What a bank or a chain calls a transfer: see section 9 of docs/rules.md. */
@@ -14,7 +15,10 @@ public final class ReferenceText {
 
     private static final Pattern PRINTABLE = Pattern.compile("[ -~]+");
     private static final Pattern PLAIN_NUMBER = Pattern.compile("[1-9][0-9]{0,17}");
-    private static final Pattern DECORATION = Pattern.compile("^0X|\\.0+$|[^0-9A-Z]");
+    private static final Pattern ENDS = Pattern.compile("^0X|\\.0+$");
+    private static final Pattern PUNCTUATION = Pattern.compile("[^0-9A-Z]");
+    private static final Pattern DECORATION = Pattern.compile(ENDS + "|" + PUNCTUATION);
+    private static final Pattern BETWEEN_DIGITS = Pattern.compile("(?<=[0-9])[^0-9A-Z]+(?=[0-9])");
     private static final Pattern LEADING_ZEROS = Pattern.compile("^0+");
     /** With a point or a sign, since 4711E03 may be hexadecimal. */
     private static final Pattern EXPONENTIAL = Pattern.compile("[+-]?[0-9]+([.,][0-9]*[Ee][+-]?|[Ee][+-])[0-9]+");
@@ -62,6 +66,25 @@ public final class ReferenceText {
     /** Likewise. */
     public static long ofBust(long executionId) {
         return number("\tbust " + executionId);
+    }
+
+    /** Under which the venue remembers what the cancel with this number has repaid. No request can name a negative one. */
+    public static long ofRepayment(long cancel) {
+        return -cancel;
+    }
+
+    /** One bit for each place at which punctuation parts two digits, counted in letters and digits from the end. */
+    public static long breaks(String text) {
+        String bare = ENDS.matcher(text.toUpperCase(Locale.ROOT)).replaceAll("");
+        long breaks = 0;
+        for (Matcher gap = BETWEEN_DIGITS.matcher(bare); gap.find(); ) {
+            int following = PUNCTUATION
+                    .matcher(bare.substring(gap.end()))
+                    .replaceAll("")
+                    .length();
+            breaks |= gap.group().isBlank() || following >= Long.SIZE - 1 ? 0 : 1L << following;
+        }
+        return breaks;
     }
 
     /** What is left of a text however a person or a spreadsheet has copied it. */

@@ -37,6 +37,7 @@ public final class Corrections {
     private final AccountUpdates updates;
     private final Breach breach;
     private final Account account;
+    private final HeldWithdrawals held;
 
     Corrections(State state, Margin margin, Trading trading, Breach breach) {
         this.state = state;
@@ -46,6 +47,7 @@ public final class Corrections {
         this.updates = trading.accountUpdates();
         this.breach = breach;
         this.account = new Account(state.accounts);
+        this.held = new HeldWithdrawals(state);
     }
 
     public RejectReason onReverseDeposit(int sender, ReverseDepositDecoder request) {
@@ -59,11 +61,31 @@ public final class Corrections {
         Transfers.Entry found = state.transfers.find(reference);
         if (found == null
                 || found.transfer().kind() != TransferKind.Deposit
-                || found.transfer().accountId() == Treasury.FEE_ACCOUNT) {
+                || (found.transfer().accountId() == Treasury.FEE_ACCOUNT && !held.isInForce())
+                || held.isReserved(reference)
+                || held.stepOf(Treasury.text(paddedText)).isPresent()) {
             return RejectReason.UnknownTransfer;
         }
-        refusal = checkNew(ReferenceText.ofReversal(reference), TransferKind.Reversal);
-        return refusal != null ? refusal : reverse(sender, reference, found.transfer());
+        refusal = checkNew(ReferenceText.ofReversal(reference), TransferKind.Reversal, request.unless());
+        if (refusal != null) {
+            return refusal;
+        }
+        return found.transfer().accountId() == Treasury.FEE_ACCOUNT
+                ? reverseFees(sender, reference, found.transfer())
+                : reverse(sender, reference, found.transfer());
+    }
+
+    private RejectReason reverseFees(int sender, long reference, Transfer deposit) {
+        RejectReason refusal = checkBearable(List.of(), deposit.assetId(), deposit.amount());
+        if (refusal == null) {
+            state.assets.addFees(deposit.assetId(), -deposit.amount());
+            state.assets.addSupply(deposit.assetId(), -deposit.amount());
+            remember(
+                    sender,
+                    ReferenceText.ofReversal(reference),
+                    new Transfer(TransferKind.Reversal, Treasury.FEE_ACCOUNT, deposit.assetId(), 0));
+        }
+        return refusal;
     }
 
     private RejectReason reverse(int sender, long reference, Transfer deposit) {
@@ -75,6 +97,12 @@ public final class Corrections {
         RejectReason refusal = checkBearable(List.of(repayment), asset, 0);
         if (refusal != null) {
             return refusal;
+        }
+        if (repayment.loss() > 0 && held.isInForce()) {
+            if (!state.footprint.fitsTransfer(1)) {
+                return RejectReason.VenueFull;
+            }
+            state.debts.add(deposit.accountId(), asset, repayment.loss());
         }
         if (repayment.loss() > 0) {
             state.assets.addFees(asset, -repayment.loss());
@@ -94,7 +122,7 @@ public final class Corrections {
         long number = ReferenceText.ofBust(trade.executionId());
         RejectReason refusal = checkVenue();
         refusal = refusal != null ? refusal : checkTerms(book, trade);
-        refusal = refusal != null ? refusal : checkNew(number, TransferKind.Bust);
+        refusal = refusal != null ? refusal : checkNew(number, TransferKind.Bust, trade.unless());
         refusal = refusal != null ? refusal : busts.check(book, trade);
         if (refusal != null) {
             return refusal;
@@ -147,10 +175,13 @@ public final class Corrections {
         return within(trade.buyerFee(), -mostFee, mostFee) && within(trade.sellerFee(), -trade.buyerFee(), mostFee);
     }
 
-    private RejectReason checkNew(long number, TransferKind kind) {
+    private RejectReason checkNew(long number, TransferKind kind, long unless) {
         Transfers.Entry earlier = state.transfers.find(number);
         if (earlier != null) {
             return earlier.transfer().kind() == kind ? RejectReason.DuplicateReference : RejectReason.ReferenceConflict;
+        }
+        if (state.transfers.isClosedBy(unless)) {
+            return RejectReason.AlreadyRefused;
         }
         return state.footprint.fitsTransfer(0) ? null : RejectReason.VenueFull;
     }

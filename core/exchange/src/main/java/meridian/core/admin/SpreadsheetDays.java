@@ -1,8 +1,10 @@
 package meridian.core.admin;
 
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import meridian.core.state.SimilarTransfers;
 import meridian.protocol.ReferenceText;
 
 /** A spreadsheet keeps a date as a count of days, and saves that or the date in any other order, by its locale. The core may not use the JDK's calendar. */
@@ -10,6 +12,7 @@ final class SpreadsheetDays {
     private static final int FIRST_OF_1970 = 25_569;
     private static final long NANOS_PER_DAY = 86_400_000_000_000L;
     private static final Pattern SEPARATOR = Pattern.compile("[-/., ]+");
+    private static final Pattern TWO_NUMBERS = Pattern.compile("([0-9]{1,4})" + SEPARATOR + "([0-9]{1,4})");
     private static final Pattern SMALL = Pattern.compile("[0-9]{1,2}");
     private static final Pattern YEAR = Pattern.compile("[0-9]{2}|[0-9]{4}");
     private static final List<String> READINGS = List.of("ymd", "dmy", "mdy", "ym", "my", "dm", "md");
@@ -41,6 +44,14 @@ final class SpreadsheetDays {
                 .map(String::valueOf)
                 .filter(days -> !days.equals(ReferenceText.skeleton(text)))
                 .toList();
+    }
+
+    /** No spreadsheet saves 1-2 as 2-1, so the days of two bare numbers keep those as their shape. */
+    static long shapeOf(String text) {
+        Matcher pair = TWO_NUMBERS.matcher(text);
+        return pair.matches()
+                ? -1 - 10_000L * Integer.parseInt(pair.group(1)) - Integer.parseInt(pair.group(2))
+                : SimilarTransfers.NO_SHAPE;
     }
 
     /** Is 0 if that is no date. */

@@ -2,6 +2,7 @@ package meridian.core.admin;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
 import meridian.core.state.Account;
 import meridian.core.state.Assets;
 import meridian.core.state.Backstops;
@@ -14,6 +15,7 @@ import meridian.core.trading.Cover;
 import meridian.core.trading.Margin;
 import meridian.core.wire.Breach;
 import meridian.core.wire.Input;
+import meridian.protocol.HoldStep;
 import meridian.protocol.ReferenceText;
 import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.DepositDecoder;
@@ -37,6 +39,7 @@ public final class Treasury {
     private final AccountUpdates updates;
     private final Breach breach;
     private final Account owner;
+    private final HeldWithdrawals held;
     /** Of the request in hand. */
     private final byte[] paddedText = new byte[DepositDecoder.referenceTextLength()];
 
@@ -49,50 +52,47 @@ public final class Treasury {
         this.updates = updates;
         this.breach = breach;
         this.owner = new Account(state.accounts);
+        this.held = new HeldWithdrawals(state);
     }
 
     public RejectReason onDeposit(int sender, DepositDecoder request) {
         request.getReferenceText(paddedText, 0);
         Transfer deposit = new Transfer(TransferKind.Deposit, request.accountId(), request.assetId(), request.amount());
-        return once(sender, deposit, request.reference());
+        return once(sender, deposit, request.reference(), request.unless());
     }
 
     public RejectReason onFundInsurance(int sender, FundInsuranceDecoder request) {
         request.getReferenceText(paddedText, 0);
         Transfer payment = new Transfer(TransferKind.FundInsurance, 0, Assets.MARGIN_ASSET, request.amount());
-        return once(sender, payment, request.reference());
+        return once(sender, payment, request.reference(), 0);
     }
 
     public RejectReason onWithdraw(int sender, WithdrawDecoder request) {
         request.getReferenceText(paddedText, 0);
-        if (request.amount() == 0
-                && state.version.finalised() >= 6
-                && text(paddedText).startsWith(ReferenceText.HOLD)) {
-            return closeHold(sender, referenceOf(request.reference(), text(paddedText)));
+        String text = text(paddedText);
+        boolean closesHold = state.version.finalised() >= 6 && text.startsWith(ReferenceText.HOLD);
+        boolean closesNumber = held.isInForce() && text.isEmpty();
+        if (request.amount() == 0 && (closesHold || closesNumber)) {
+            return close(sender, referenceOf(request.reference(), text), closesHold);
         }
         Transfer withdrawal =
                 new Transfer(TransferKind.Withdrawal, request.accountId(), request.assetId(), request.amount());
-        return once(sender, withdrawal, request.reference());
+        return once(sender, withdrawal, request.reference(), request.unless());
     }
 
-    /** Uses up the reference of a hold that was refused, so that no late copy of it is carried out. */
-    private RejectReason closeHold(int sender, long reference) {
-        if (reference == 0) {
-            return RejectReason.InvalidField;
+    /** Uses up a reference, so that no late copy of a request that was refused is carried out. */
+    private RejectReason close(int sender, long reference, boolean isHolds) {
+        RejectReason refusal = checkUnused(reference, false, HeldWithdrawals.NOTHING);
+        if (refusal != null) {
+            return refusal;
         }
-        Transfer nothing = new Transfer(TransferKind.Withdrawal, 0, 0, 0);
-        Transfers.Entry earlier = state.transfers.find(reference);
-        if (earlier != null) {
-            return whyUsed(earlier.transfer(), nothing);
-        }
-        if (state.venue.isAccessUnconfirmed()) {
+        if (isHolds && state.venue.isAccessUnconfirmed()) {
             return RejectReason.AccessUnconfirmed;
         }
         if (!state.footprint.fitsTransfer(0)) {
             return RejectReason.VenueFull;
         }
-        state.transfers.remember(
-                reference, new Transfers.Entry(nothing, sender, state.venue.sequence(), state.venue.nowNanos()));
+        remember(sender, HeldWithdrawals.NOTHING, reference);
         return null;
     }
 
@@ -152,89 +152,80 @@ public final class Treasury {
         return null;
     }
 
-    /** The back office debits a withdrawal that it holds under a reference of its own, and the same one must not be debited by hand too. */
-    private static String twinOf(String text) {
-        return text.startsWith(ReferenceText.HOLD)
-                ? text.substring(ReferenceText.HOLD.length())
-                : ReferenceText.HOLD + text;
-    }
-
-    private boolean isWithdrawn(String text) {
-        Transfers.Entry earlier = state.transfers.find(ReferenceText.number(text));
-        return earlier != null && earlier.transfer().kind() == TransferKind.Withdrawal;
-    }
-
     /** A transfer that is refused does not use up its reference. */
-    private RejectReason once(int sender, Transfer transfer, long number) {
+    private RejectReason once(int sender, Transfer transfer, long number, long unless) {
         String text = text(paddedText);
-        boolean hasText = !text.isEmpty();
         long reference = referenceOf(number, text);
-        if (reference == 0) {
-            return RejectReason.InvalidField;
-        }
-        Transfers.Entry earlier = state.transfers.find(reference);
-        if (earlier != null) {
-            return whyUsed(earlier.transfer(), transfer);
-        }
-        String given = hasText ? text : Long.toString(number);
-        boolean hasTwin = transfer.kind() == TransferKind.Withdrawal && state.version.active() >= 6;
-        if (hasTwin && isWithdrawn(twinOf(given))) {
-            return RejectReason.ReferenceConflict;
-        }
-        // What somebody retypes is the reference that the back office was given.
-        boolean isHold = hasTwin && given.startsWith(ReferenceText.HOLD) && ReferenceText.flaw(twinOf(given)) == null;
-        String written = isHold ? twinOf(given) : given;
-        List<String> days = hasText && state.version.active() >= 5
-                ? SpreadsheetDays.of(written, state.venue.nowNanos())
-                : List.of();
-        similarReference = findSimilar(transfer, given);
-        if (similarReference == 0 && isHold) {
-            similarReference = findSimilar(transfer, written);
-        }
-        for (int index = 0; index < days.size() && similarReference == 0; index++) {
-            similarReference = findOfDay(transfer, days.get(index));
-        }
-        if (similarReference != 0) {
-            return RejectReason.SimilarReference;
-        }
-        String cut = ReferenceText.cutBySpreadsheet(written);
-        boolean isCutNew = cut != null && state.similarTransfers.find(transfer, cut) == 0;
-        RejectReason refusal = state.footprint.fitsTransfer((hasText ? 1 : 0) + (isCutNew ? 1 : 0) + days.size())
-                ? carryOut(transfer, reference)
-                : RejectReason.VenueFull;
+        Optional<HoldStep> step = held.stepOf(text);
+        RejectReason refusal = checkUnused(reference, step.isPresent(), transfer);
         if (refusal != null) {
             return refusal;
         }
+        if (state.transfers.isClosedBy(unless)) {
+            return RejectReason.AlreadyRefused;
+        }
+        return step.isPresent()
+                ? takeStep(sender, transfer, reference, step.get())
+                : unlessRepeated(sender, transfer, reference, text);
+    }
+
+    private RejectReason checkUnused(long reference, boolean isStep, Transfer transfer) {
+        if (reference == 0) {
+            return RejectReason.InvalidField;
+        }
+        if (!isStep && held.isReserved(reference)) {
+            return RejectReason.ReferenceConflict;
+        }
+        Transfers.Entry earlier = state.transfers.find(reference);
+        return earlier == null ? null : whyUsed(earlier.transfer(), transfer);
+    }
+
+    private RejectReason unlessRepeated(int sender, Transfer transfer, long reference, String text) {
+        Lookalikes lookalikes = new Lookalikes(state, transfer, text, reference);
+        List<Long> steps = held.numbersOfSteps(transfer, text);
+        if (lookalikes.isTwinWithdrawn() || steps.stream().anyMatch(step -> state.transfers.find(step) != null)) {
+            return RejectReason.ReferenceConflict;
+        }
+        similarReference = lookalikes.findEarlier();
+        if (similarReference != 0) {
+            return RejectReason.SimilarReference;
+        }
+        RejectReason refusal = book(sender, transfer, reference, lookalikes.count() + steps.size());
+        if (refusal == null) {
+            lookalikes.remember(reference);
+            steps.forEach(step -> held.reserve(step, reference));
+        }
+        return refusal;
+    }
+
+    private RejectReason takeStep(int sender, Transfer transfer, long reference, HoldStep step) {
+        RejectReason refusal = held.check(step, transfer);
+        refusal = refusal != null ? refusal : book(sender, transfer, reference, 0);
+        long repaid = refusal == null ? held.repayDebts(step, transfer) : 0;
+        if (repaid > 0) {
+            int asset = transfer.assetId();
+            updates.credit(owner.moveTo(step.accountId()), asset, -repaid, ChangeCause.ReversalLoss, reference);
+            state.assets.addFees(asset, repaid);
+            remember(
+                    sender,
+                    new Transfer(TransferKind.Reversal, step.accountId(), asset, repaid),
+                    ReferenceText.ofRepayment(reference));
+        }
+        return refusal;
+    }
+
+    private RejectReason book(int sender, Transfer transfer, long reference, int moreRows) {
+        RejectReason refusal =
+                state.footprint.fitsTransfer(moreRows) ? carryOut(transfer, reference) : RejectReason.VenueFull;
+        if (refusal == null) {
+            remember(sender, transfer, reference);
+        }
+        return refusal;
+    }
+
+    private void remember(int sender, Transfer transfer, long reference) {
         state.transfers.remember(
                 reference, new Transfers.Entry(transfer, sender, state.venue.sequence(), state.venue.nowNanos()));
-        if (hasText) {
-            state.similarTransfers.remember(transfer, written, reference);
-        }
-        if (isCutNew) {
-            state.similarTransfers.remember(transfer, cut, reference);
-        }
-        days.forEach(day -> state.similarTransfers.remember(transfer, day, reference));
-        return null;
-    }
-
-    /** A migrated venue's counter may have passed through the number of every day, so unknown contents do not count here. */
-    private long findOfDay(Transfer transfer, String day) {
-        long found = findSimilar(transfer, day);
-        return found != 0 && state.transfers.find(found).transfer().equals(transfer) ? found : 0;
-    }
-
-    /** A number looks like its digits. One with unknown contents may have been this very transfer. */
-    private long findSimilar(Transfer transfer, String text) {
-        long ofText = state.similarTransfers.find(transfer, text);
-        if (ofText != 0) {
-            return ofText;
-        }
-        String skeleton = ReferenceText.skeleton(text);
-        long ofSkeleton = skeleton.isEmpty() ? 0 : ReferenceText.number(skeleton);
-        Transfers.Entry earlier = state.transfers.find(ofSkeleton);
-        return earlier == null || whyUsed(earlier.transfer(), transfer) == RejectReason.ReferenceConflict
-                ? 0
-                : ofSkeleton;
     }
 
     /** The earlier reference, for a transfer that has just been refused as too like it. */

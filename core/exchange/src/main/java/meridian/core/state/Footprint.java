@@ -278,7 +278,10 @@ public final class Footprint extends DenseTable {
         long slabs = OTHER_SLABS + assets + get(ROW, PERPETUALS) + morePerpetuals;
         return ORDER_BYTES * get(ROW, MOST_ORDERS)
                 + HOLDING_BYTES * get(ROW, MOST_HOLDINGS)
-                + TRANSFER_BYTES * ((long) state.transfers.highestRow() + state.similarTransfers.highestRow())
+                + TRANSFER_BYTES
+                        * ((long) state.transfers.highestRow()
+                                + state.similarTransfers.highestRow()
+                                + state.debts.highestRow())
                 + TAG_BYTES * get(ROW, MOST_TAGS)
                 + STOP_BYTES * get(ROW, MOST_WAITING)
                 + state.safeguardRows.bytes()

@@ -9,9 +9,14 @@ import meridian.protocol.ReferenceText;
 
 /** Transfers by their contents, and by how their reference looks to a person or comes out of a spreadsheet. */
 public final class SimilarTransfers extends DenseTable {
+    /** It is like every other. */
+    public static final long NO_SHAPE = 0;
+
     private static final Layout LAYOUT = Layout.chained("similarTransfer", 8);
     private static final Column DIGEST = LAYOUT.number("digest");
     private static final Column REFERENCE = LAYOUT.number("reference");
+    /** The {@link ReferenceText#breaks}, or something negative for the pair of numbers that a day was read from. */
+    private static final Column SHAPE = LAYOUT.number("shape");
 
     private final Chains byDigest = new Chains(this);
 
@@ -19,18 +24,28 @@ public final class SimilarTransfers extends DenseTable {
         super(store, LAYOUT);
     }
 
-    /** The reference of the transfer with these contents whose text looked like this one, or 0. */
-    public long find(Transfer transfer, String text) {
+    /** The reference of the oldest transfer with these contents whose text looked like this one, or 0. */
+    public long find(Transfer transfer, String text, long shape) {
         long digest = digest(transfer, text);
-        int row = byDigest.first(Chains.hash(digest));
-        while (row != NONE && get(check(row), DIGEST) != digest) {
-            row = byDigest.next(row);
+        int oldest = NONE;
+        for (int row = byDigest.first(Chains.hash(digest)); row != NONE; row = byDigest.next(row)) {
+            if (get(check(row), DIGEST) == digest && areAlike(get(row, SHAPE), shape)) {
+                oldest = oldest == NONE ? row : Math.min(oldest, row);
+            }
         }
-        return row == NONE ? 0 : get(row, REFERENCE);
+        return oldest == NONE ? 0 : get(oldest, REFERENCE);
     }
 
-    public void remember(Transfer transfer, String text, long reference) {
+    private static boolean areAlike(long one, long other) {
+        if (one < 0 || other < 0) {
+            return one == other || one >= 0 || other >= 0;
+        }
+        return (one & other) == one || (one & other) == other;
+    }
+
+    public void remember(Transfer transfer, String text, long shape, long reference) {
         int row = insert(highestRow() + 1);
+        set(row, SHAPE, shape);
         set(row, DIGEST, digest(transfer, text));
         set(row, REFERENCE, reference);
         derive(row);

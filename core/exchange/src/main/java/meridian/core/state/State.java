@@ -20,6 +20,7 @@ public final class State {
     public final Assets assets = store.add(new Assets(store));
     public final Transfers transfers = store.add(new Transfers(store));
     public final SimilarTransfers similarTransfers = store.add(new SimilarTransfers(store));
+    public final Debts debts = store.add(new Debts(this));
     public final Pricing pricing = store.add(new Pricing(store));
     public final Instruments instruments = store.add(new Instruments(store, assets, pricing));
     public final FeedPrices feedPrices = store.add(new FeedPrices(store, instruments));

@@ -1,5 +1,6 @@
 package meridian.core.state;
 
+import java.util.stream.IntStream;
 import meridian.core.store.Column;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
@@ -79,6 +80,10 @@ public final class Timelines extends DenseTable {
         return cause == TimelineCause.RecordsGivenUp.value()
                 || cause == TimelineCause.Restored.value()
                 || cause == TimelineCause.Promoted.value();
+    }
+
+    public boolean anyFollowsALoss() {
+        return IntStream.rangeClosed(1, current()).anyMatch(this::followsALoss);
     }
 
     public long id(int number) {

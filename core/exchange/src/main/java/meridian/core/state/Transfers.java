@@ -42,6 +42,11 @@ public final class Transfers extends DenseTable {
         return new Entry(transfer, getInt(row, SESSION), get(row, SEQUENCE), get(row, TIME));
     }
 
+    /** @param unless a request's field of that name */
+    public boolean isClosedBy(long unless) {
+        return unless != 0 && find(unless) != null;
+    }
+
     public void remember(long reference, Entry entry) {
         int row = insert(highestRow() + 1);
         set(row, REFERENCE, reference);

@@ -14,6 +14,7 @@ import meridian.protocol.sbe.ClearingLogonAnsweredEncoder;
 import meridian.protocol.sbe.ClearingLogonEncoder;
 import meridian.protocol.sbe.ClearingResumeEncoder;
 import meridian.protocol.sbe.ConfirmAccessEncoder;
+import meridian.protocol.sbe.DepositEncoder;
 import meridian.protocol.sbe.DoneForOrderEncoder;
 import meridian.protocol.sbe.ExtendedOrderAcceptedEncoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
@@ -73,6 +74,7 @@ import meridian.protocol.sbe.StopReplacedEncoder;
 import meridian.protocol.sbe.SubAccountReportEncoder;
 import meridian.protocol.sbe.TimelineReportEncoder;
 import meridian.protocol.sbe.TimelineStartedEncoder;
+import meridian.protocol.sbe.WithdrawEncoder;
 
 /** The one place that says what each cluster version adds. docs/versions.md shows how to add one. */
 public final class KnownVersions {
@@ -276,6 +278,13 @@ public final class KnownVersions {
             .withState("instrument.awaitsClocks");
 
     private static final ClusterVersion SEVEN = new ClusterVersion(7, 2)
+            // The back office's transfers.
+            .withFields(DepositEncoder.TEMPLATE_ID, DepositEncoder.unlessEncodingOffset())
+            .withFields(WithdrawEncoder.TEMPLATE_ID, WithdrawEncoder.unlessEncodingOffset())
+            .withFields(ReverseDepositEncoder.TEMPLATE_ID, ReverseDepositEncoder.unlessEncodingOffset())
+            .withFields(BustTradeEncoder.TEMPLATE_ID, BustTradeEncoder.unlessEncodingOffset())
+            .withState("debt")
+            .withState("similarTransfer.shape")
             // A liquidation that an operator has rejected.
             .withState("sparedAccount");
 

@@ -39,6 +39,9 @@ final class OperatorRows {
             case DepositDecoder.TEMPLATE_ID -> {
                 var deposit = read(new DepositDecoder(), request);
                 addTransfer(batch, deposit.reference(), deposit::referenceText);
+                if (deposit.reference() == 0) {
+                    addRepayment(batch, deposit.referenceText());
+                }
             }
             case WithdrawDecoder.TEMPLATE_ID -> {
                 var withdrawal = read(new WithdrawDecoder(), request);
@@ -92,6 +95,21 @@ final class OperatorRows {
                         deposit.assetId(),
                         deposit.amount())
                 .add(reference);
+    }
+
+    /** The cancel of a hold can make up for a reversal's loss. */
+    private void addRepayment(Batch batch, String reference) {
+        var entry = core.transfer(ReferenceText.ofRepayment(ReferenceText.number(reference)));
+        if (entry != null) {
+            Transfer repaid = entry.transfer();
+            batch.transfer(
+                            ChangeCause.ReversalLoss.name(),
+                            repaid.accountId(),
+                            VenueAccount.FEES.id(),
+                            repaid.assetId(),
+                            repaid.amount())
+                    .add(reference);
+        }
     }
 
     /** A request with a number need not have the field for a text. */
