@@ -14,6 +14,7 @@ import meridian.core.state.Transfers;
 import meridian.core.trading.AccountUpdates;
 import meridian.core.trading.Busts;
 import meridian.core.trading.Cover;
+import meridian.core.trading.Gathering;
 import meridian.core.trading.Margin;
 import meridian.core.trading.Repayment;
 import meridian.core.trading.Trading;
@@ -34,18 +35,22 @@ public final class Corrections {
     private final Margin margin;
     private final Cover cover;
     private final Busts busts;
+    private final Gathering gathering;
     private final AccountUpdates updates;
     private final Breach breach;
     private final Account account;
+    private final HeldWithdrawals held;
 
     Corrections(State state, Margin margin, Trading trading, Breach breach) {
         this.state = state;
         this.margin = margin;
         this.cover = trading.cover();
         this.busts = trading.busts();
+        this.gathering = trading.gathering();
         this.updates = trading.accountUpdates();
         this.breach = breach;
         this.account = new Account(state.accounts);
+        this.held = new HeldWithdrawals(state);
     }
 
     public RejectReason onReverseDeposit(int sender, ReverseDepositDecoder request) {
@@ -59,11 +64,31 @@ public final class Corrections {
         Transfers.Entry found = state.transfers.find(reference);
         if (found == null
                 || found.transfer().kind() != TransferKind.Deposit
-                || found.transfer().accountId() == Treasury.FEE_ACCOUNT) {
+                || (found.transfer().accountId() == Treasury.FEE_ACCOUNT && !held.isInForce())
+                || held.isReserved(reference)
+                || held.stepOf(Treasury.text(paddedText)).isPresent()) {
             return RejectReason.UnknownTransfer;
         }
-        refusal = checkNew(ReferenceText.ofReversal(reference), TransferKind.Reversal);
-        return refusal != null ? refusal : reverse(sender, reference, found.transfer());
+        refusal = checkNew(ReferenceText.ofReversal(reference), TransferKind.Reversal, request.unless());
+        if (refusal != null) {
+            return refusal;
+        }
+        return found.transfer().accountId() == Treasury.FEE_ACCOUNT
+                ? reverseFees(sender, reference, found.transfer())
+                : reverse(sender, reference, found.transfer());
+    }
+
+    private RejectReason reverseFees(int sender, long reference, Transfer deposit) {
+        RejectReason refusal = checkBearable(List.of(), deposit.assetId(), deposit.amount());
+        if (refusal == null) {
+            state.assets.addFees(deposit.assetId(), -deposit.amount());
+            state.assets.addSupply(deposit.assetId(), -deposit.amount());
+            remember(
+                    sender,
+                    ReferenceText.ofReversal(reference),
+                    new Transfer(TransferKind.Reversal, Treasury.FEE_ACCOUNT, deposit.assetId(), 0));
+        }
+        return refusal;
     }
 
     private RejectReason reverse(int sender, long reference, Transfer deposit) {
@@ -71,11 +96,19 @@ public final class Corrections {
         if (asset == MARGIN_ASSET && margin.isUnpriced(deposit.accountId())) {
             return RejectReason.StaleIndex;
         }
-        Repayment repayment = Repayment.of(margin, account.moveTo(deposit.accountId()), asset, deposit.amount());
+        Repayment repayment = gathering.forReversal(deposit.accountId(), asset, deposit.amount());
         RejectReason refusal = checkBearable(List.of(repayment), asset, 0);
         if (refusal != null) {
             return refusal;
         }
+        if (repayment.loss() > 0 && held.isInForce()) {
+            if (!state.footprint.fitsTransfer(1)) {
+                return RejectReason.VenueFull;
+            }
+            state.debts.add(deposit.accountId(), asset, repayment.loss());
+        }
+        gathering.carryOut(repayment);
+        account.moveTo(deposit.accountId());
         if (repayment.loss() > 0) {
             state.assets.addFees(asset, -repayment.loss());
             updates.credit(account, asset, repayment.loss(), ChangeCause.ReversalLoss, reference);
@@ -94,15 +127,20 @@ public final class Corrections {
         long number = ReferenceText.ofBust(trade.executionId());
         RejectReason refusal = checkVenue();
         refusal = refusal != null ? refusal : checkTerms(book, trade);
-        refusal = refusal != null ? refusal : checkNew(number, TransferKind.Bust);
+        refusal = refusal != null ? refusal : checkNew(number, TransferKind.Bust, trade.unless());
         refusal = refusal != null ? refusal : busts.check(book, trade);
         if (refusal != null) {
             return refusal;
         }
-        List<Repayment> repayments = busts.repayments(book, trade);
-        refusal = checkBearable(repayments, book.quoteAsset(), trade.buyerFee() + trade.sellerFee());
+        List<Busts.Party> parties = busts.parties(book, trade);
+        refusal = busts.checkIsNoGift(book, parties, breach);
         if (refusal == null) {
-            busts.carryOut(book, trade, repayments);
+            List<Repayment> repayments =
+                    parties.stream().map(party -> party.repayment).toList();
+            refusal = checkBearable(repayments, book.quoteAsset(), trade.buyerFee() + trade.sellerFee());
+        }
+        if (refusal == null) {
+            busts.carryOut(book, trade, parties);
             remember(sender, number, new Transfer(TransferKind.Bust, 0, 0, 0));
         }
         return refusal;
@@ -147,10 +185,13 @@ public final class Corrections {
         return within(trade.buyerFee(), -mostFee, mostFee) && within(trade.sellerFee(), -trade.buyerFee(), mostFee);
     }
 
-    private RejectReason checkNew(long number, TransferKind kind) {
+    private RejectReason checkNew(long number, TransferKind kind, long unless) {
         Transfers.Entry earlier = state.transfers.find(number);
         if (earlier != null) {
             return earlier.transfer().kind() == kind ? RejectReason.DuplicateReference : RejectReason.ReferenceConflict;
+        }
+        if (state.transfers.isClosedBy(unless)) {
+            return RejectReason.AlreadyRefused;
         }
         return state.footprint.fitsTransfer(0) ? null : RejectReason.VenueFull;
     }
@@ -159,8 +200,9 @@ public final class Corrections {
         long[] costs = new long[Assets.MAX_ID + 1];
         costs[assetOfFees] = fees;
         for (Repayment each : repayments) {
-            if (each.loss() > 0 && account.moveTo(each.accountId()).openOrders() > 0) {
-                return RejectReason.OrdersOpen;
+            RejectReason refusal = gathering.checkNothingIsHidden(each);
+            if (refusal != null) {
+                return refusal;
             }
             costs[each.asset()] += each.loss();
         }

@@ -278,11 +278,15 @@ public final class Footprint extends DenseTable {
         long slabs = OTHER_SLABS + assets + get(ROW, PERPETUALS) + morePerpetuals;
         return ORDER_BYTES * get(ROW, MOST_ORDERS)
                 + HOLDING_BYTES * get(ROW, MOST_HOLDINGS)
-                + TRANSFER_BYTES * ((long) state.transfers.highestRow() + state.similarTransfers.highestRow())
+                + TRANSFER_BYTES
+                        * ((long) state.transfers.highestRow()
+                                + state.similarTransfers.highestRow()
+                                + state.debts.highestRow())
                 + TAG_BYTES * get(ROW, MOST_TAGS)
                 + STOP_BYTES * get(ROW, MOST_WAITING)
                 + state.safeguardRows.bytes()
-                + MarginChoices.BYTES * state.choices.highestRow()
+                + state.choices.bytesOfEach() * state.choices.highestRow()
+                + BorneLosses.BYTES * state.losses.count()
                 + REQUEST_END_BYTES * state.requestEnds.highestRow()
                 + ACCOUNT_BYTES * state.accounts.places.count()
                 + SLAB_BYTES * slabs
