@@ -90,6 +90,8 @@ class DifferentialTest {
                                     && value != CancelReason.ParentEnded
                                     && value != RejectReason.AccessUnconfirmed
                                     && value != RejectReason.ClocksInDoubt
+                                    && value != RejectReason.AlreadyRefused
+                                    && value != RejectReason.LossUnpaid
                                     && !OF_VERSION_FIVE.contains(value)
                                     && !OF_VERSION_SIX.contains(value)
                                     && !OF_VERSION_SEVEN.contains(value)))
@@ -124,7 +126,10 @@ class DifferentialTest {
         duel(SequenceGenerator.VERSION_SEVEN, EnumSet.allOf(Feature.class));
 
         OF_VERSION_SEVEN.forEach(value -> System.out.printf("%,13d %s%n", reached.getOrDefault(value, 0L), value));
-        assertThat(reached.keySet()).containsAll(OF_VERSION_SEVEN).containsAll(OUTCOMES_OF_VERSION_SIX);
+        assertThat(reached.keySet())
+                .containsAll(OF_VERSION_SEVEN)
+                .containsAll(OUTCOMES_OF_VERSION_SIX)
+                .contains(RejectReason.AlreadyRefused, RejectReason.LossUnpaid);
     }
 
     /** Of all the seeds that fail, it reports the one that does so soonest. */

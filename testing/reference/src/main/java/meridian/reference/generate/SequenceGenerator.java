@@ -201,6 +201,10 @@ public final class SequenceGenerator implements OutputHandler {
             if (world.newestVersion() >= 7) {
                 weigh(Feature.STOPS, 150, brackets::severalToAPosition);
                 weigh(Feature.TAGS, 150, replays::withTerms);
+                HeldWithdrawals held = new HeldWithdrawals(dice, world, tape, operators);
+                weigh(8, held::hold);
+                weigh(2, held::reverseADepositOfFees);
+                weigh(5, held::sendShapes);
             }
         }
         Staff staff = new Staff(dice, world, tape, operators);

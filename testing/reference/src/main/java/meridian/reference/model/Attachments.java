@@ -251,7 +251,8 @@ final class Attachments {
                 } else if (order.attachment == Stage.BEREFT_PARENT) {
                     venue.count(Case.PARENT_LOSES_ITS_STOP);
                     cancel.accept(order, CancelReason.PairedOrder);
-                } else if (order.attachment == Stage.DORMANT && order.parent.open == 0) {
+                } else if (order.attachment == Stage.DORMANT
+                        && (order.parent.open == 0 || order.parent.attachment == Stage.BEREFT_PARENT)) {
                     venue.count(Case.STOP_ENDS_WITH_PARENT);
                     cancel.accept(order, CancelReason.ParentEnded);
                 } else if (order.attachment == Stage.DUE) {

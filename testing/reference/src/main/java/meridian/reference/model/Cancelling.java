@@ -253,7 +253,9 @@ final class Cancelling {
 
     /** Whether the pool has orders, and all of them are on frozen books. */
     boolean hasOnlyFrozenOrders(Pool pool) {
-        return isHeld(liquidationOf(pool, order -> venue.version < 7 || !order.reduceOnly || !order.waits()));
+        Job plain = liquidationOf(pool, order -> venue.version < 7 || !order.reduceOnly);
+        boolean plainRemain = venue.version < 7 || plain.orders().findAny().isPresent();
+        return isHeld(plainRemain ? plain : liquidationOf(pool, order -> !order.waits()));
     }
 
     private Job liquidationOf(Pool pool, Predicate<Order> kind) {

@@ -35,8 +35,8 @@ record ClosingFigures(long equity, long listed, long maintenance, long exposure)
         if (!healthy) {
             return share;
         }
-        long keepsInitial = equity - listed + book.margin(order.open, book.initialRate(exposure));
-        return Math.max(least, equity < listed ? share : keepsInitial - book.slack());
+        long keepsInitial = Math.max(0, equity - listed) + book.margin(order.open, book.initialRate(exposure));
+        return Math.max(least, Math.min(equity < listed ? share : Long.MAX_VALUE, keepsInitial - book.slack()));
     }
 
     void check(Order order) {

@@ -59,14 +59,31 @@ final class Corrections {
         require(reference.isValid(), RejectReason.InvalidField);
         Transfers.Contents deposit = transfers.contents(reference.number());
         require(
-                deposit != null && deposit.template() == DepositDecoder.TEMPLATE_ID && deposit.accountId() != 0,
+                deposit != null
+                        && deposit.template() == DepositDecoder.TEMPLATE_ID
+                        && (deposit.accountId() != 0 || venue.finalVersion >= 7)
+                        && !transfers.steps.isStep(reference)
+                        && !transfers.steps.isReserved(reference.number()),
                 RejectReason.UnknownTransfer);
-        long number = requireNew("reversal " + reference.number(), request.sbeTemplateId());
+        long number = requireNew("reversal " + reference.number(), request.sbeTemplateId(), request.unless());
+        if (deposit.accountId() == 0) {
+            requireBearable(List.of(), deposit.assetId(), deposit.amount());
+            venue.count(Case.FEE_DEPOSIT_REVERSED);
+            venue.asset(deposit.assetId()).fees -= deposit.amount();
+            venue.asset(deposit.assetId()).supply -= deposit.amount();
+            transfers.rememberCorrection(number, request.sbeTemplateId());
+            return;
+        }
         Account account = venue.account(deposit.accountId());
         Asset asset = venue.asset(deposit.assetId());
         require(asset.id != MARGIN_ASSET || !account.isUnpriced(venue), RejectReason.StaleIndex);
         Payment loss = unlessFree(account, asset.id, deposit.amount(), null);
         requireBearable(List.of(loss), asset.id, 0);
+        if (venue.finalVersion >= 7 && loss.amount() > 0) {
+            venue.memory.check(counts -> counts.transfers += 2);
+            venue.memory.apply(counts -> counts.transfers++);
+            transfers.steps.onLoss(account, asset.id, loss.amount());
+        }
 
         venue.count(loss.amount() > 0 ? Case.REVERSAL_AT_A_LOSS : Case.DEPOSIT_REVERSED);
         loss.gathering.move(outputs);
@@ -86,7 +103,7 @@ final class Corrections {
         Account buyer = party(trade.buyerId());
         Account seller = party(trade.sellerId());
         require(buyer != seller && isPossible(trade, book), RejectReason.InvalidField);
-        long number = requireNew("bust " + trade.executionId(), trade.sbeTemplateId());
+        long number = requireNew("bust " + trade.executionId(), trade.sbeTemplateId(), trade.unless());
         require(
                 !buyer.isUnpriced(venue)
                         && !seller.isUnpriced(venue)
@@ -270,12 +287,13 @@ final class Corrections {
         return new Payment(account, assetId, gathering, 0);
     }
 
-    private long requireNew(String name, int template) {
+    private long requireNew(String name, int template, long unless) {
         long number = new Reference(0, "\t" + name).number();
         Transfers.Contents earlier = transfers.contents(number);
         boolean isRepeat = earlier != null && earlier.template() == template;
         venue.countIf(isRepeat, Case.CORRECTION_REPEATED);
         require(earlier == null, isRepeat ? RejectReason.DuplicateReference : RejectReason.ReferenceConflict);
+        transfers.requireUnused(unless);
         venue.memory.check(counts -> counts.transfers++);
         return number;
     }

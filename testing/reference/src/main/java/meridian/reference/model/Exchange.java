@@ -380,6 +380,9 @@ public final class Exchange implements RecordHandler {
             }
             prices.onTimelineStarted();
             clearing.onTimelineStarted(started.cause());
+            venue.hasLostRecords |= started.cause() == TimelineCause.Promoted
+                    || started.cause() == TimelineCause.Restored
+                    || started.cause() == TimelineCause.RecordsGivenUp;
             boolean says = !venue.isRejected
                     && venue.finalVersion >= 5
                     && payload.blockLength() >= TimelineStartedDecoder.BLOCK_LENGTH;

@@ -4,6 +4,7 @@ import java.util.Objects;
 import meridian.protocol.sbe.AmendAccountDecoder;
 import meridian.protocol.sbe.AmendInstrumentDecoder;
 import meridian.protocol.sbe.AmendSessionDecoder;
+import meridian.protocol.sbe.BustTradeDecoder;
 import meridian.protocol.sbe.ClearingLogonAnsweredDecoder;
 import meridian.protocol.sbe.ClearingLogonDecoder;
 import meridian.protocol.sbe.ClearingResumeDecoder;
@@ -25,6 +26,7 @@ import meridian.protocol.sbe.OpenSessionDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
+import meridian.protocol.sbe.ReverseDepositDecoder;
 import meridian.protocol.sbe.SetFeeTierDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
@@ -75,8 +77,16 @@ final class Layouts {
                 GenesisDecoder.TEMPLATE_ID,
                 GenesisDecoder.retentionSecondsEncodingOffset(),
                 GenesisDecoder.clusterVersionEncodingOffset());
-        appended(DepositDecoder.TEMPLATE_ID, DepositDecoder.referenceTextEncodingOffset());
-        appended(WithdrawDecoder.TEMPLATE_ID, WithdrawDecoder.referenceTextEncodingOffset());
+        appended(
+                DepositDecoder.TEMPLATE_ID,
+                DepositDecoder.referenceTextEncodingOffset(),
+                DepositDecoder.unlessEncodingOffset());
+        appended(
+                WithdrawDecoder.TEMPLATE_ID,
+                WithdrawDecoder.referenceTextEncodingOffset(),
+                WithdrawDecoder.unlessEncodingOffset());
+        appended(ReverseDepositDecoder.TEMPLATE_ID, ReverseDepositDecoder.unlessEncodingOffset());
+        appended(BustTradeDecoder.TEMPLATE_ID, BustTradeDecoder.unlessEncodingOffset());
         appended(FundInsuranceDecoder.TEMPLATE_ID, FundInsuranceDecoder.referenceTextEncodingOffset());
         appended(
                 OpenSessionDecoder.TEMPLATE_ID,
@@ -101,6 +111,17 @@ final class Layouts {
             case 3 -> inVersionThree(message);
             case 4 -> inVersionFour(message);
             case 5 -> inVersionFive(message);
+            case 6 -> inVersionSix(message);
+            default -> message.sbeBlockLength();
+        };
+    }
+
+    private static int inVersionSix(MessageFlyweight message) {
+        return switch (message.sbeTemplateId()) {
+            case DepositDecoder.TEMPLATE_ID -> DepositDecoder.unlessEncodingOffset();
+            case WithdrawDecoder.TEMPLATE_ID -> WithdrawDecoder.unlessEncodingOffset();
+            case ReverseDepositDecoder.TEMPLATE_ID -> ReverseDepositDecoder.unlessEncodingOffset();
+            case BustTradeDecoder.TEMPLATE_ID -> BustTradeDecoder.unlessEncodingOffset();
             default -> message.sbeBlockLength();
         };
     }
@@ -120,7 +141,7 @@ final class Layouts {
             case AmendInstrumentDecoder.TEMPLATE_ID -> AmendInstrumentDecoder.makerFeeDiscountEncodingOffset();
             case InstrumentAmendedDecoder.TEMPLATE_ID -> InstrumentAmendedDecoder.makerFeeDiscountEncodingOffset();
             case SetFeeTierDecoder.TEMPLATE_ID -> SetFeeTierDecoder.spotMakerDiscountEncodingOffset();
-            default -> message.sbeBlockLength();
+            default -> inVersionSix(message);
         };
     }
 

@@ -134,6 +134,7 @@ final class Liquidation {
     }
 
     void onTick() {
+        venue.earmarks.onTick();
         if (!venue.disks.areFull()) {
             long executions = venue.lastExecutionId;
             callRoll(20_000);
@@ -252,6 +253,7 @@ final class Liquidation {
             cancelOrders();
         }
         long payment = settlement.coverShortfall(pool);
+        venue.earmarks.workOut(pool);
         venue.countIf(payment > 0, Case.SHORTFALL_IN_LIQUIDATION);
         if (venue.version >= 6 && othersCouldPay) {
             if (venue.insuranceFund < 0) {
@@ -429,7 +431,9 @@ final class Liquidation {
     }
 
     private long fund() {
-        return venue.version >= 7 && venue.backstop.isTheFunds(pool.account) ? 0 : Math.max(0, venue.insuranceFund);
+        return venue.version >= 7 && venue.backstop.isTheFunds(pool.account)
+                ? 0
+                : Math.max(0, venue.insuranceFund - venue.earmarks.ofAllBut(pool));
     }
 
     private long room(Position position) {
@@ -498,7 +502,7 @@ final class Liquidation {
         return bps(instrument.mark(), rate);
     }
 
-    private static long loss(Position position) {
+    static long loss(Position position) {
         return Math.max(0, -position.unrealised());
     }
 

@@ -28,6 +28,7 @@ final class Memory {
         long requestEnds;
         long choices;
         long bustDebts;
+        long earmarks;
         long transfers;
         long transferTexts;
         long accounts;
@@ -45,7 +46,7 @@ final class Memory {
                     + HOLDING_BYTES * mostHoldings
                     + 320 * mostWaiting
                     + 160 * mostTags
-                    + 80 * (mostExpiring + mostAttached + bustDebts)
+                    + 80 * (mostExpiring + mostAttached + bustDebts + earmarks)
                     + 64 * (highestProtectedId + highestTimedId)
                     + 32 * requestEnds
                     + (fromVersionSeven ? 224 : 160) * choices
@@ -70,6 +71,7 @@ final class Memory {
             copy.requestEnds = requestEnds;
             copy.choices = choices;
             copy.bustDebts = bustDebts;
+            copy.earmarks = earmarks;
             copy.transfers = transfers;
             copy.transferTexts = transferTexts;
             copy.accounts = accounts;

@@ -145,6 +145,10 @@ final class Requests {
                 !session.outdated || !hasTimeOfObservation(kind.decoder),
                 RejectReason.StaleIndex,
                 Case.PRICE_FROM_ANOTHER_TIMELINE);
+        venue.check(
+                venue.version < 7 || session.kind != SessionKind.Operator || !session.outdated || !venue.hasLostRecords,
+                RejectReason.VenueRestarted,
+                Case.OPERATOR_OUTLIVED_A_LOSS);
         kind.perform(session);
         if (kind.decoder instanceof AmendSessionDecoder amendment && amendment.sessionId() == session.id) {
             session.spend(units, venue.nowNanos);

@@ -56,6 +56,7 @@ final class Rollback {
         }
         venue.everyAccount.forEach(account -> account.sparedUntilNanos = 0);
         venue.bustDebts.forget();
+        venue.earmarks.forget();
     }
 
     private void leaveVersionSix() {

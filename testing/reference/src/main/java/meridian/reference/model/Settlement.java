@@ -104,6 +104,9 @@ final class Settlement {
         venue.leverages.credit(pool, payment);
         venue.insuranceFund -= payment;
         venue.bustDebts.onShortfall(pool, payment);
+        if (payment > 0) {
+            venue.earmarks.onShortfallPaid(pool);
+        }
         outputs.balanceChanged(account, Numbers.MARGIN_ASSET, ChangeCause.InsurancePayment, payment, 0);
         return payment;
     }

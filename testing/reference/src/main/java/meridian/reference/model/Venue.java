@@ -38,6 +38,7 @@ final class Venue {
     final Backstop backstop = new Backstop(this);
     final Attachments attachments = new Attachments(this);
     final BustDebts bustDebts = new BustDebts(this);
+    final Earmarks earmarks = new Earmarks(this);
     final long[] caseCounts = new long[Case.values().length];
     /** 0 before Genesis. */
     int rules;
@@ -72,6 +73,7 @@ final class Venue {
     final Lines lines = new Lines();
 
     boolean isLaterTimeline;
+    boolean hasLostRecords;
     boolean isTimelineMeasured;
     long timelineStartNanos;
 
