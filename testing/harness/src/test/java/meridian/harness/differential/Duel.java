@@ -16,6 +16,7 @@ import meridian.core.Core;
 import meridian.protocol.Envelope;
 import meridian.protocol.OutputHandler;
 import meridian.protocol.RecordKind;
+import meridian.protocol.sbe.LiquidateDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.OrderCancelledDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
@@ -131,6 +132,13 @@ final class Duel {
                 && sequence > OPENING_RECORDS
                 && (kind == RecordKind.REQUEST || kind == RecordKind.TICK)
                 && chance.nextInt(REJECT_ONE_IN) == 0) {
+            reject(sequence, model.timelineId());
+        } else if (seed >= SequenceGenerator.VERSION_SEVEN
+                && sequence > OPENING_RECORDS
+                && kind == RecordKind.SERVICE
+                && length >= Envelope.MIN_REQUEST_BYTES
+                && Envelope.templateId(payload, offset) == LiquidateDecoder.TEMPLATE_ID
+                && chance.nextInt(REJECT_ONE_IN / 2) == 0) {
             reject(sequence, model.timelineId());
         } else if (seed >= SequenceGenerator.VERSION_FIVE
                 && sequence > OPENING_RECORDS

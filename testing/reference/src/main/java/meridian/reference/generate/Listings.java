@@ -79,7 +79,8 @@ final class Listings {
     boolean list(Market market) {
         boolean listed = listWithFeeds(market);
         if (listed) {
-            setFeeds(market, List.of(), 0, true);
+            // From version 7, a perpetual with no feed takes only closing orders.
+            setFeeds(market, world.newestVersion() >= 7 ? List.of(World.PRICE_FEED) : List.of(), 0, true);
         }
         return listed;
     }

@@ -205,6 +205,11 @@ public final class SequenceGenerator implements OutputHandler {
                 weigh(8, held::hold);
                 weigh(2, held::reverseADepositOfFees);
                 weigh(5, held::sendShapes);
+                Safeguards safeguards = new Safeguards(dice, world, tape, listings, operators, traders, nodes);
+                weigh(Feature.STOPS, 1, unspoiled(3, safeguards::stopMeetsDust));
+                weigh(Feature.STOPS, 1, unspoiled(1, safeguards::stopLacksRoom));
+                weigh(1, unspoiled(1, safeguards::bustBothWays));
+                weigh(1, unspoiled(1, safeguards::reverseWhatIsIsolated));
             }
         }
         Staff staff = new Staff(dice, world, tape, operators);
@@ -253,7 +258,14 @@ public final class SequenceGenerator implements OutputHandler {
     /** Some requests come from the old logins, and some orders meet the books before their prices are back. */
     private void startTimeline() {
         traders.logIn(World.PRICE_FEED);
+        boolean operatorLogsIn = world.newestVersion() >= 7 && dice.oneIn(2);
+        if (operatorLogsIn) {
+            traders.logIn(World.OPERATOR);
+        }
         long timelineId = nodes.startTimeline();
+        if (operatorLogsIn) {
+            operators.fundInsurance();
+        }
         traders.logInFrom(timelineId - dice.between(0, 1), anySession());
         nodes.movePrice(dice.pick(world.markets), 0);
         for (int count = 0; count < 10; count++) {

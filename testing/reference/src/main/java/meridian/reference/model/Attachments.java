@@ -118,7 +118,7 @@ final class Attachments {
         Instrument book = parent.instrument;
         Order best = book.side(Numbers.opposite(parent.side)).best();
         boolean crosses = best != null && (parent.buys() ? price >= best.price : price <= best.price);
-        boolean takes = !parent.waits() && book.status == InstrumentStatus.Open && (parent.atMarket || crosses);
+        boolean takes = !parent.waits() && book.status == InstrumentStatus.Open && (price == 0 || crosses);
         if (venue.version < 7 || !takes) {
             requireShortOf(entry(parent, price, trigger), stop, stop.trigger);
             return;

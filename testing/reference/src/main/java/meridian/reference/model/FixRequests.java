@@ -206,7 +206,7 @@ final class FixRequests {
         require(
                 order.waits()
                         || !rulesOut(0, 0)
-                        || (reached && (order.releasedAt != 0 || order.id < venue.versionChangedAt)),
+                        || (reached && (order.releasedAt != 0 || order.id < venue.anyVersionChangeAt)),
                 RejectReason.InvalidField);
     }
 

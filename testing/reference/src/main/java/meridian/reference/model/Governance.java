@@ -202,6 +202,7 @@ final class Governance {
             venue.versionChangedAt = venue.sequence;
             venue.lines.forget();
         }
+        venue.anyVersionChangeAt = clusterVersion != venue.version ? venue.sequence : venue.anyVersionChangeAt;
         boolean beginsSeven = clusterVersion == 7 && venue.version < 7;
         venue.version = clusterVersion;
         if (beginsSeven) {

@@ -177,8 +177,8 @@ final class Stops {
     }
 
     private int matchFromVersionSeven(Order order) {
-        boolean wasAttached = order.attachment != null;
-        venue.attachments.remove(order);
+        boolean wasAttached = order.attachment == Attachments.Stage.ARMED;
+        venue.attachments.onRelease(order);
         openOrders.activate(order);
         order.unfinished = false;
         venue.releasing = true;
@@ -201,7 +201,7 @@ final class Stops {
         }
         long opposite = order.position.opposite(order.side);
         long quantity = order.whole && venue.version >= 7 ? opposite : Math.min(order.open, opposite);
-        venue.countIf(quantity > order.open, Case.WHOLE_STOP_GROWS);
+        venue.countIf(order.whole && venue.version >= 7, Case.WHOLE_STOP_RELEASED);
         if (trading.isObstructed(order, quantity)) {
             venue.count(Case.EXCESS_SET_ASIDE_FOR_STOP);
             long edge = order.instrument.bandEdge(order.side);

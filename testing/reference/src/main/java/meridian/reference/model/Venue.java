@@ -70,6 +70,9 @@ final class Venue {
 
     long versionChangedAt;
 
+    /** The same, but counting changes to and from version 7. */
+    long anyVersionChangeAt;
+
     final Lines lines = new Lines();
 
     boolean isLaterTimeline;
