@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
 import meridian.platform.node.LiveNode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,33 @@ class FailoverTest {
                     "it to say why",
                     () -> cluster.status(unreachable).get("events").toString().contains("cannot reach it"));
         }
+    }
+
+    /** It hears this submitter's first words, and two others all the time. */
+    @Test
+    void aLeaderThatOneSubmittersBatchesDoNotReachHandsOver() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            NodeConfig leader = cluster.file().node(cluster.leader()).orElseThrow();
+            try (SlowProxy narrow = new SlowProxy(leader.serviceAddress());
+                    LiveNode gateway = LiveNode.embedded(behind(narrow, leader, cluster.file()), "gateway-2")) {
+                Trader trader = new Trader(gateway, 3);
+                cluster.await("a leader", trader::seesALeader);
+                narrow.limit(1_000);
+
+                trader.send(5_000);
+
+                cluster.await("its requests", trader::isAcknowledged);
+            }
+        }
+    }
+
+    private static ClusterConfig behind(SlowProxy proxy, NodeConfig hidden, ClusterConfig file) {
+        int port = proxy.port() - (hidden.serviceAddress().getPort() - hidden.port());
+        NodeConfig moved =
+                new NodeConfig(hidden.id(), hidden.name(), hidden.roles(), hidden.host(), port, hidden.directory());
+        return file.withNodes(file.nodes().stream()
+                .map(node -> node.equals(hidden) ? moved : node)
+                .toList());
     }
 
     @Test

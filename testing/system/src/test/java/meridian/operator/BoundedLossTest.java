@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import meridian.client.Response;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
@@ -60,6 +61,38 @@ class BoundedLossTest {
                 assertThat(sites.status(NORTH + "-relay-1").text("timeline"))
                         .isEqualTo(sites.status("west-relay-1").text("timeline"));
             }
+        }
+    }
+
+    @Test
+    void aLeaderThatAloneIsCutOffFromTheOtherPlacesHandsOver(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory)
+            throws IOException {
+        ClusterLayout layout = TwoSites.smallLayout(directory).set(Setting.MAX_LOSS_MS, BOUND.toMillis());
+        Launch launch = Launch.supervised().withFlags("-XX:TieredStopAtLevel=1");
+        try (TwoSites sites = new TwoSites(layout, Duration.ofMillis(2), launch, true)) {
+            String cutOff = "east-sequencer-2";
+            sites.startCutOffAtEast(cutOff);
+            List.of(WEST, NORTH, EAST).forEach(sites::start);
+            Cluster cluster = sites.at(EAST).cluster();
+
+            Await.until("it to be given the lead, and to hand that on", PATIENCE, () -> {
+                boolean handedOn =
+                        cluster.status(cluster.node(cutOff)).toString().contains("it reaches no relay");
+                if (!handedOn) {
+                    offerTheLead(cutOff, cluster);
+                }
+                return Await.unless(handedOn, "it has not");
+            });
+
+            assertThat(cluster.awaitLeader(PATIENCE).name()).isNotEqualTo(cutOff);
+        }
+    }
+
+    private static void offerTheLead(String successor, Cluster cluster) {
+        try {
+            cluster.action(cluster.awaitLeader(BOUND).node(), "transfer", Map.of("to", successor));
+        } catch (OperatorException notYet) {
+            // Nobody takes input, or the successor is still starting.
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.operator.keys.KeyMaker;
@@ -192,6 +193,18 @@ final class TwoSites implements AutoCloseable {
                 .map(NodeConfig::name)
                 .filter(name -> !at(site).process(name).isAlive())
                 .forEach(at(site)::start);
+    }
+
+    /** The node reads a cluster file in which the other places are at addresses where nobody listens. */
+    void startCutOffAtEast(String name) throws IOException {
+        Path file = at(EAST).clusterFile();
+        String whole = Files.readString(file);
+        Files.writeString(
+                file, whole.replace(hostOf(WEST, EAST), "127.0.0.98").replace(hostOf(NORTH, EAST), "127.0.0.99"));
+        at(EAST).start(name);
+        Await.until(
+                "it to read the file", PATIENCE, () -> Await.unless(status(name).answered(), "it is starting"));
+        Files.writeString(file, whole);
     }
 
     /** Meanwhile it starts again whatever stops, as a service manager would. */

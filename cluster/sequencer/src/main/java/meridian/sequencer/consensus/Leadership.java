@@ -36,8 +36,13 @@ public final class Leadership implements ReplicatedLog {
 
     private static final long STEP_ASIDE_PAUSE_NANOS = 2_000_000_000L;
 
-    private static final Comparator<Report> FITNESS =
-            Comparator.comparing((Report peer) -> peer.is(Flag.WELL_LINKED)).thenComparing(Report::last);
+    /** When a whole site is cut off or comes back, its members' leases end or begin less far apart than this. */
+    private static final long LEASE_APART_NANOS = 400_000_000;
+
+    private static final Comparator<Report> FITNESS = Comparator.comparing(
+                    (Report peer) -> !peer.is(Flag.WITHOUT_LEASE))
+            .thenComparing(peer -> peer.is(Flag.WELL_LINKED))
+            .thenComparing(Report::last);
 
     private final Node node;
     private final Peers peers;
@@ -60,6 +65,8 @@ public final class Leadership implements ReplicatedLog {
     private long flushedIndex;
     private int slowDiskScore;
     private long steppedAsideNanos;
+    private boolean lacksLeaseAlone;
+    private long lacksLeaseSinceNanos;
 
     /** The last that it has begun for reasons of its own. */
     private CompletableFuture<Void> handover = CompletableFuture.completedFuture(null);
@@ -93,6 +100,11 @@ public final class Leadership implements ReplicatedLog {
 
     @Override
     public long leadingTerm() {
+        long term = termButForLease();
+        return isTooFarAhead(term) ? NOT_LEADING : term;
+    }
+
+    private long termButForLease() {
         RaftServer server = raft.server();
         long term = server == null ? NOT_LEADING : server.readyLeaderTerm();
         return term != NOT_LEADING
@@ -100,7 +112,6 @@ public final class Leadership implements ReplicatedLog {
                         && term >= guard.floorTerm()
                         && venueClock.isSet()
                         && !site.isAway()
-                        && !isTooFarAhead(term)
                         && continuity.hasDecided(term)
                         && !peers.forks().mayOutnumberIt()
                 ? term
@@ -205,33 +216,38 @@ public final class Leadership implements ReplicatedLog {
         if (server.term() != reviewedTerm) {
             reviewedTerm = server.term();
             slowDiskScore = 0;
+            lacksLeaseAlone = false;
         }
         int majority = server.membership().voters().size() / 2 + 1;
         boolean holdingUp = server.flushedIndex() == flushedIndex && server.followersAheadOfDisk() >= majority;
         flushedIndex = server.flushedIndex();
         slowDiskScore = holdingUp ? slowDiskScore + 1 : Math.max(0, slowDiskScore - 1);
         List<Report> successors = site.preferredAmong(successors(server));
-        List<Report> betterReached = successors.stream()
+        List<Report> leased =
+                successors.stream().filter(peer -> !peer.is(Flag.WITHOUT_LEASE)).toList();
+        reviewLease(leased, nowNanos);
+        List<Report> betterReached = leased.stream()
                 .filter(peer -> peer.is(Flag.BETTER_REACHED) && peer.reach() > reach)
                 .toList();
         // One that fewer submitters reach would have to hand the lead back.
-        List<Report> hearingAll = successors.stream()
+        List<Report> hearingAll = leased.stream()
                 .filter(peer -> cut.isBridgedBy(peer) && peer.reach() >= reach)
                 .toList();
         Optional<String> reason = slowDiskScore >= SLOW_DISK_SCORE
                 ? Optional.of("its disk is slow")
-                : unfit.or(() -> whyOutOfReach(betterReached, nowNanos))
-                        .or(() -> whyTooSlow(successors))
+                : unfit.or(() -> whyWithoutLease(nowNanos))
+                        .or(() -> whyOutOfReach(betterReached, nowNanos))
+                        .or(() -> whyTooSlow(leased))
                         .or(() -> hearingAll.stream()
                                 .findAny()
                                 .map(peer -> "it is cut off from a voter that another member reaches"));
         if (reason.isPresent()
-                && (leadingTerm() != NOT_LEADING || slowDiskScore >= SLOW_DISK_SCORE)
+                && (termButForLease() != NOT_LEADING || slowDiskScore >= SLOW_DISK_SCORE)
                 && nowNanos - steppedAsideNanos >= STEP_ASIDE_PAUSE_NANOS
                 && !successors.isEmpty()) {
             steppedAsideNanos = nowNanos;
             slowDiskScore = 0;
-            if (whyTooSlow(successors).isPresent()) {
+            if (whyTooSlow(leased).isPresent()) {
                 links.onHandover();
             }
             Report successor = betterReached.isEmpty()
@@ -243,9 +259,20 @@ public final class Leadership implements ReplicatedLog {
         }
     }
 
+    private void reviewLease(List<Report> leased, long nowNanos) {
+        lacksLeaseSinceNanos = lacksLeaseAlone ? lacksLeaseSinceNanos : nowNanos;
+        lacksLeaseAlone = !lossBound.hasLease() && !leased.isEmpty();
+    }
+
+    private Optional<String> whyWithoutLease(long nowNanos) {
+        return lacksLeaseAlone && nowNanos - lacksLeaseSinceNanos >= LEASE_APART_NANOS
+                ? Optional.of("it reaches no relay at another site that is within max_loss_ms, and another member does")
+                : Optional.empty();
+    }
+
     private Optional<String> whyOutOfReach(List<Report> betterReached, long nowNanos) {
         boolean outOfReach = complaints.areBelieved(leadingTerm(), !betterReached.isEmpty(), nowNanos);
-        return outOfReach ? Optional.of("most submitters of a role cannot reach it") : Optional.empty();
+        return outOfReach ? Optional.of("submitters or their batches cannot reach it") : Optional.empty();
     }
 
     private Optional<String> whyTooSlow(List<Report> successors) {

@@ -84,6 +84,10 @@ final class Submitter {
         return (roles & IngressFrames.FOLLOWS_THE_STREAM) != 0;
     }
 
+    boolean missesTheLeader() {
+        return (roles & IngressFrames.BATCHES_MISS_THE_LEADER) != 0;
+    }
+
     void onStranded(long nowNanos) {
         if (!isComplaining(nowNanos)) {
             strandedSinceNanos = nowNanos;

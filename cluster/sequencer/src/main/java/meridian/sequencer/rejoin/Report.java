@@ -80,7 +80,7 @@ public record Report(
         LEADERLESS,
         /** Its stream is up to date and undisputed, so it would make a good leader. */
         CURRENT,
-        /** Of some role, most of the submitters that reach it say that they reach no leader. */
+        /** Of some role, most of the submitters that reach it say that they reach no leader, or one says that its batches do not. */
         BETTER_REACHED,
         /** It could do without the leader: it makes a majority with the followers that answer it promptly. */
         WELL_LINKED,
@@ -115,7 +115,9 @@ public record Report(
         /** The cluster has an arbiter, and the front ends and replicas that reach this member from its own site could give outcomes. */
         SITE_COULD_TRADE,
         /** With {@link #RELAY_AHEAD}: no relay holds those records, and only a replica or a backup has seen them. */
-        ONLY_SIGHTED
+        ONLY_SIGHTED,
+        /** It knows of no relay at another site that is within {@code max_loss_ms} of it, so as a leader it would take no input. */
+        WITHOUT_LEASE
     }
 
     public boolean is(Flag flag) {

@@ -35,7 +35,7 @@ public final class LossBound {
 
     private record Mark(long nanos, long end) {}
 
-    private record Lease(long term, long untilNanos) {}
+    private record Lease(long term, boolean leads, long untilNanos) {}
 
     public LossBound(Node node, Network network, Applier applier) {
         this.applier = applier;
@@ -45,18 +45,19 @@ public final class LossBound {
                 .filter(relay -> boundNanos > 0 && !relay.sharesASiteWith(node.config()))
                 .map(relay -> new Source(clock, network, relay.peerAddress()))
                 .toList();
-        lease = new Lease(0, clock.nanoTime());
+        lease = new Lease(0, false, clock.nanoTime());
     }
 
-    /** Every member keeps its links, so that a new leader need not wait for them. */
+    /** A follower keeps a lease too, which allows no input. It shows whether that member would do better than the leader. */
     public void review(Report own, long nowNanos) {
         outside.forEach(relay -> relay.follow(Feed.STATUS, 1, nowNanos));
-        if (!own.is(Flag.LEADS) || own.term() != lease.term()) {
+        boolean leads = own.is(Flag.LEADS);
+        if (leads != lease.leads() || own.term() != lease.term()) {
             logged.clear();
             applied.clear();
-            lease = new Lease(own.term(), nowNanos);
+            lease = new Lease(own.term(), leads, nowNanos);
         }
-        if (!own.is(Flag.LEADS)) {
+        if (outside.isEmpty()) {
             return;
         }
         add(logged, new Mark(nowNanos, own.last().index()));
@@ -69,7 +70,7 @@ public final class LossBound {
                 .map(Source::lastSequence)
                 .max(Long::compare)
                 .flatMap(stored -> takeUpTo(applied, stored))
-                .ifPresent(mark -> lease = new Lease(own.term(), mark.nanos() + boundNanos));
+                .ifPresent(mark -> lease = new Lease(own.term(), leads, mark.nanos() + boundNanos));
     }
 
     /** While no input is taken, one mark stands for all. */
@@ -90,6 +91,11 @@ public final class LossBound {
 
     public boolean allowsInputIn(long term) {
         Lease held = lease;
-        return boundNanos == 0 || (held.term() == term && clock.nanoTime() - held.untilNanos() < 0);
+        return boundNanos == 0 || (held.leads() && held.term() == term && clock.nanoTime() - held.untilNanos() < 0);
+    }
+
+    /** As a leader or as a follower. */
+    public boolean hasLease() {
+        return boundNanos == 0 || clock.nanoTime() - lease.untilNanos() < 0;
     }
 }

@@ -22,6 +22,9 @@ public final class IngressFrames {
     /** Beside the bits of a submitter's roles: its node is a replica that has applied a new record within a second. */
     public static final int FOLLOWS_THE_STREAM = 1 << 30;
 
+    /** Beside those bits: it hears the leader, but its batches do not get there. */
+    public static final int BATCHES_MISS_THE_LEADER = 1 << 29;
+
     private IngressFrames() {}
 
     /** A bit for each of the node's roles, by ordinal. */

@@ -15,6 +15,8 @@ final class Outbox {
     private Batch filling;
 
     private long newestNumber;
+    private long newestSent;
+    private long newestCommitted;
     private long closedBytes;
     private int sentBytes;
     private long committedBytes;
@@ -57,6 +59,7 @@ final class Outbox {
             }
             batch.sendOn(link);
             sent.add(batch);
+            newestSent = Math.max(newestSent, Batch.number(batch.bytes(), 0));
             sentBytes += batch.length();
             count++;
         }
@@ -68,6 +71,7 @@ final class Outbox {
         int before = sent.size();
         while (!sent.isEmpty() && Batch.number(sent.element().bytes(), 0) <= number) {
             Batch batch = sent.remove();
+            newestCommitted = Batch.number(batch.bytes(), 0);
             sentBytes -= batch.length();
             closedBytes -= batch.length();
             committedBytes += batch.length();
@@ -89,6 +93,15 @@ final class Outbox {
 
     boolean awaitsCommit() {
         return !sent.isEmpty();
+    }
+
+    /** To any leader. */
+    long newestSent() {
+        return newestSent;
+    }
+
+    long newestCommitted() {
+        return newestCommitted;
     }
 
     long pendingBytes() {
