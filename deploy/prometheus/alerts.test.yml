@@ -90,6 +90,23 @@ tests:
           - {labels: '{alertname="NoSpareWitness"}', value: 1}
           - {labels: '{alertname="NoWitnessMajority"}', value: 1}
 
+  - name: a witness and a risk replica are slow
+    interval: 1m
+    input_series:
+      - *leader
+      - {series: 'meridian_slow_witness{node="a"}', values: 0x4 8x10}
+      - {series: 'up{job="meridian",node="r",role="risk"}', values: 1x15}
+      - {series: 'up{job="meridian",node="s",role="risk"}', values: 1x15}
+      - {series: 'meridian_up_and_ready{node="r",role="risk"}', values: 1x15}
+      - {series: 'meridian_up_and_ready{node="s",role="risk"}', values: 1x4 0x10}
+    promql_expr_test:
+      - {eval_time: 4m, expr: *firing, exp_samples: []}
+      - eval_time: 11m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="WitnessSlowsTrading"}', value: 1}
+          - {labels: '{alertname="NoSpareRiskReplica"}', value: 1}
+
   - name: the venue slows down
     interval: 1m
     input_series:

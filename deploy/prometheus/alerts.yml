@@ -139,6 +139,20 @@ groups:
         annotations:
           summary: The loss or restart of one more sequencer would stop trading
           runbook: runbooks/replacing-a-machine.md
+      - alert: WitnessSlowsTrading
+        expr: max(meridian_slow_witness) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Fewer orders are admitted so that the witness with the ID {{ $value }} keeps up"
+          runbook: runbooks/overload.md
+      - alert: NoSpareRiskReplica
+        expr: sum by (site) (meridian_up_and_ready{role=~".*risk.*"}) < 2 and count by (site) (up{job="meridian",role=~".*risk.*"}) > 1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: The loss of one more risk replica would leave perpetuals with only closing orders
+          runbook: runbooks/overload.md
       - alert: NoSpareWitness
         expr: sum(meridian_witness * meridian_up_and_ready) - 1 <= max(meridian_witnesses_named) / 2
         for: 5m

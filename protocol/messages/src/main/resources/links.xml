@@ -129,6 +129,7 @@
     <field name="disksAreFull" id="2" type="uint8"/>
     <field name="haltedAt" id="3" type="int64" description="The poisoned record at which trading is halted, or 0"/>
     <field name="queuedNanos" id="4" type="int64" description="How long the oldest record that the replica has not served has waited there"/>
+    <field name="admissionLimit" id="5" type="int64" description="The record beyond which a desk would leave the spare witness behind, or 0"/>
   </sbe:message>
   <sbe:message name="Answer" id="36" description="The body is the answer">
     <field name="questionId" id="1" type="int64"/>

@@ -54,6 +54,7 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     private LongConsumer firstInCycle = nowNanos -> {};
     private LongSupplier head = () -> 0;
     private LongSupplier appliedByRisk = () -> 0;
+    private LongSupplier admissionLimit = () -> 0;
     private BooleanSupplier disksAreFull = () -> false;
     private LongFunction<Timeline> timelines = sequence -> Timeline.NONE;
     private LongSupplier haltedAt = () -> 0;
@@ -98,6 +99,11 @@ public final class Outlets implements LinkHandler, AutoCloseable {
     /** For a role whose front ends admit orders. They are told in the answers to their pings. */
     public void tellWhatRiskHasApplied(LongSupplier sequence) {
         appliedByRisk = sequence;
+    }
+
+    /** Likewise. */
+    public void tellHowFarToAdmit(LongSupplier sequence) {
+        admissionLimit = sequence;
     }
 
     /** Likewise. The queue is what has reached the replica, and is not yet both certified and given to the role. */
@@ -270,6 +276,10 @@ public final class Outlets implements LinkHandler, AutoCloseable {
 
     long queuedNanos() {
         return arrivals.waitedNanos();
+    }
+
+    long admissionLimit() {
+        return admissionLimit.getAsLong();
     }
 
     long appliedByRisk() {

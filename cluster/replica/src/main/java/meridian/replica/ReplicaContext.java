@@ -74,6 +74,11 @@ public interface ReplicaContext {
         return 0;
     }
 
+    /** How far desks may take the sequence without leaving the spare witness behind, or 0 if there is no limit. */
+    default long admissionLimit() {
+        return 0;
+    }
+
     /** Whether the venue has halted for want of disk, as of a moment ago. */
     default boolean disksAreFull() {
         return false;

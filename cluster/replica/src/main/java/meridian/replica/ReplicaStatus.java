@@ -52,6 +52,7 @@ final class ReplicaStatus {
     private volatile boolean stoppedToSave;
     private volatile boolean riskIsCurrent;
     private volatile boolean heldBack;
+    private volatile int awaitedWitness;
     private volatile long echoNanos;
     private volatile Bearing bearing = Bearing.NONE;
     private long headMovedNanos;
@@ -79,6 +80,10 @@ final class ReplicaStatus {
         admin.gauge(
                 "uncertified", "1 while output is stopped for want of agreeing witnesses", () -> uncertified ? 1 : 0);
         admin.gauge("stopped_to_save", "1 while the core stands still for a snapshot", () -> stoppedToSave ? 1 : 0);
+        admin.gauge(
+                "slow_witness",
+                "The ID of a witness that limits how many orders are admitted, or 0",
+                () -> awaitedWitness);
         admin.gauge("witnesses_named", "How many witnesses there are", () -> witnesses.length);
         admin.gauge(
                 "risk_current",
@@ -114,6 +119,10 @@ final class ReplicaStatus {
     /** Whether the core stands still because the archive can take no more. */
     void onHeldBack(boolean byArchive) {
         heldBack = byArchive;
+    }
+
+    void onAwaitedWitness(int nodeId) {
+        awaitedWitness = nodeId;
     }
 
     void onEcho(long nowNanos, Echo echo) {

@@ -112,6 +112,7 @@ final class Supervision {
         finalVersion.poll(follower);
         decideWhetherLive(nowNanos, warm);
         parts.status.onHeldBack(parts.snapshotting != null && parts.snapshotting.holdsCoreBack());
+        parts.status.onAwaitedWitness(agreement.awaitedWitness());
         parts.status.onEcho(nowNanos, agreement.echo());
         parts.status.update(nowNanos, follower, agreement.progress(), head);
         if (!parts.saving.isReadingCore() && !skipAhead(nowNanos, head)) {

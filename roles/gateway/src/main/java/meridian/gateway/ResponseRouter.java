@@ -164,6 +164,7 @@ final class ResponseRouter implements Role {
                 frontEnds.outlets().admitOnly(new Greetings(replica.node()));
                 frontEnds.outlets().tellHowLongTheQueueIs(replica::head);
                 frontEnds.outlets().tellWhatRiskHasApplied(replica::appliedByRisk);
+                frontEnds.outlets().tellHowFarToAdmit(replica::admissionLimit);
                 frontEnds.outlets().tellWhetherDisksAreFull(replica::disksAreFull);
                 frontEnds.keepReplaysTo(this::holds);
                 frontEnds.shareOutMissedOutput(this::shareOf);

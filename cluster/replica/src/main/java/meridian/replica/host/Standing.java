@@ -26,6 +26,7 @@ public final class Standing {
     private volatile Bearing bearing = Bearing.NONE;
     private volatile long head;
     private volatile long appliedByRisk;
+    private volatile long admissionLimit;
     private volatile List<Timeline> timelines = List.of();
     private volatile boolean disksFull;
     private volatile long haltedAt;
@@ -74,6 +75,15 @@ public final class Standing {
     /** For the replica's thread. */
     public void onRiskProgress(long sequence) {
         appliedByRisk = Math.max(appliedByRisk, sequence);
+    }
+
+    /** For the replica's thread. */
+    public void onAdmissionLimit(long sequence) {
+        admissionLimit = sequence;
+    }
+
+    long admissionLimit() {
+        return admissionLimit;
     }
 
     /** For any thread that finds that this core cannot go on. */

@@ -64,6 +64,10 @@ final class Admission {
     private int logins;
     private int size;
     private int sizeWithRisk;
+    private long roomBeforeLimit = Long.MAX_VALUE;
+    /** The backlog would be urgent before the limit had let it through, and would then pass that. Only a short window stops this. */
+    private boolean outgrowsLimit;
+
     private int unanswered;
     private int leastUnanswered;
     /** Positive while more than their share of requests have gone by age. */
@@ -101,11 +105,19 @@ final class Admission {
         risk.review(nowNanos, appliedByRisk, sequence, window.answered());
     }
 
+    /**
+     * @param limit the record beyond which the spare witness would be left behind, or 0
+     * @param sequence the record up to which the desk has had its answers
+     */
+    void onLimit(long limit, long sequence) {
+        roomBeforeLimit = limit == 0 ? Long.MAX_VALUE : limit - sequence;
+    }
+
     /** @param reserve how far this request may overdraw the window. With any, it also passes those who wait */
     boolean mayGoAtOnce(int reserve) {
         return reserve > 0
                 ? window.inFlight() < size + reserve
-                : waitingSessions() == 0 && hasRoom() && !waitsForRisk();
+                : waitingSessions() == 0 && hasRoom() && !waitsForAReplica();
     }
 
     void awaitFairTurn(Place place) {
@@ -155,17 +167,17 @@ final class Admission {
         return byAge.isEmpty() ? 0 : nowNanos - byAge.element().owedSinceNanos();
     }
 
-    /** Overdue requests do not wait for the risk replicas, which therefore cannot stop trading however slow they are. */
+    /** Overdue requests do not wait for the risk replicas, nor urgent ones for the spare witness. So these cannot stop trading, however slow. */
     private void giveTurns(double partByAge, long nowNanos) {
         // Haste ends with the last urgent request, since a session that moves waits in the longer queue twice.
         int unhurriedSize = unhurriedSize();
         while (window.inFlight() < (oldestNanos(nowNanos) > URGENT_NANOS ? size : unhurriedSize)) {
-            boolean fairTurnIsOpen = !byShare.isEmpty() && !waitsForRisk();
+            boolean fairTurnIsOpen = !byShare.isEmpty() && !waitsForAReplica();
             if (fairTurnIsOpen && (owedToFairTurns > 0 || byAge.isEmpty())) {
                 fairShare = Math.max(fairShare, byShare.element().shareOnJoining());
                 int sent = byShare.remove().takeFairTurn();
                 owedToFairTurns = byAge.isEmpty() ? 0 : owedToFairTurns - partByAge * sent;
-            } else if (!byAge.isEmpty()) {
+            } else if (!byAge.isEmpty() && (!isAtLimit() || oldestNanos(nowNanos) > URGENT_NANOS)) {
                 int sent = byAge.remove().takeTurnByAge();
                 owedToFairTurns = fairTurnIsOpen ? owedToFairTurns + (1 - partByAge) * sent : 0;
             } else {
@@ -177,12 +189,13 @@ final class Admission {
     private void reviewBacklog(long nowNanos) {
         if (waitingSessions() == 0) {
             emptyNanos = nowNanos;
-            overloaded = false;
+            overloaded = outgrowsLimit = false;
             return;
         }
         window.onFull();
         long lastedNanos = Math.min(crowdedNanos(nowNanos), nowNanos - stalledNanos);
         leastUnanswered = lastedNanos < LASTING_NANOS / 2 ? unanswered : Math.min(leastUnanswered, unanswered);
+        outgrowsLimit = roomBeforeLimit != Long.MAX_VALUE && lastedNanos > WARNING_NANOS;
         boolean lasts = lastedNanos > LASTING_NANOS && unanswered > GROWTH * leastUnanswered;
         long bearableNanos = Math.max(LASTING_NANOS, SHED_NANOS - CYCLES_PER_OUTCOME * window.longCycleNanos());
         if (!overloaded && (isSwamped() || unanswered > window.size(lasts ? LASTING_NANOS : bearableNanos))) {
@@ -200,6 +213,15 @@ final class Admission {
         return risk.comingLagNanos() > STEADY_RISK_ALLOWANCE_NANOS;
     }
 
+    /** For one that gives no outcomes, so that the window does not show its lag. */
+    private boolean waitsForAReplica() {
+        return isAtLimit() || waitsForRisk();
+    }
+
+    private boolean isAtLimit() {
+        return window.inFlight() >= roomBeforeLimit;
+    }
+
     private boolean waitsForRisk() {
         int unapplied = risk.unapplied(window.answered());
         return unapplied > 0 && riskIsBehind() && window.inFlight() + unapplied >= sizeWithRisk;
@@ -212,7 +234,7 @@ final class Admission {
 
     /** The usual window of an overload admits more the larger a flood is. In this one it admits too much. */
     boolean isSwamped() {
-        return window.nanosFor(unanswered) > URGENT_NANOS;
+        return window.nanosFor(unanswered) > URGENT_NANOS || outgrowsLimit;
     }
 
     long swampedWindowNanos() {

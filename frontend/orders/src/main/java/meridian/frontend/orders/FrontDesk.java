@@ -176,6 +176,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         intake.setVenueNanos(replicas.venueNanos(), replicas.stalledNanos(nowNanos));
         intake.setDisksFull(replicas.disksAreFull());
         intake.admission().onRiskProgress(nowNanos, replicas.appliedByRisk(), replicas.position());
+        intake.admission().onLimit(replicas.admissionLimit(), replicas.position());
         intake.admission()
                 .window()
                 .onReplicas(replicas.position(), replicas.queuedNanos(), replicas.roundTripNanos(nowNanos));

@@ -46,6 +46,7 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
 
     final Host host;
     long appliedByRisk;
+    long admissionLimit;
     boolean cutFromStream;
     long haltedAt;
     long lagNanos;
@@ -272,6 +273,11 @@ final class SteppedReplica extends SteppedNode implements ReplicaContext, Histor
     @Override
     public long appliedByRisk() {
         return appliedByRisk;
+    }
+
+    @Override
+    public long admissionLimit() {
+        return admissionLimit;
     }
 
     @Override
