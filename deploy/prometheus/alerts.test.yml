@@ -97,8 +97,8 @@ tests:
       - {series: 'meridian_slow_witness{node="a"}', values: 0x4 8x10}
       - {series: 'up{job="meridian",node="r",role="risk"}', values: 1x15}
       - {series: 'up{job="meridian",node="s",role="risk"}', values: 1x15}
-      - {series: 'meridian_up_and_ready{node="r",role="risk"}', values: 1x15}
-      - {series: 'meridian_up_and_ready{node="s",role="risk"}', values: 1x4 0x10}
+      - {series: 'meridian_up_and_ready{job="meridian",node="r",role="risk"}', values: 1x15}
+      - {series: 'meridian_up_and_ready{job="meridian",node="s",role="risk"}', values: 1x4 0x10}
     promql_expr_test:
       - {eval_time: 4m, expr: *firing, exp_samples: []}
       - eval_time: 11m
@@ -106,6 +106,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="WitnessSlowsTrading"}', value: 1}
           - {labels: '{alertname="NoSpareRiskReplica"}', value: 1}
+          - {labels: '{alertname="NodeNotReady",node="s"}', value: 1}
 
   - name: the venue slows down
     interval: 1m
@@ -338,7 +339,7 @@ tests:
     input_series:
       - {series: 'meridian_leader{node="a"}', values: 1x620}
       - {series: 'up{job="meridian",node="r",role="risk+snapshotter"}', values: 0x620}
-      - {series: 'meridian_up_and_ready{node="s",role="risk+snapshotter"}', values: 1x620}
+      - {series: 'meridian_up_and_ready{job="meridian",node="s",role="risk+snapshotter"}', values: 1x620}
       - {series: 'meridian_venue_disk_level{node="s",role="risk+snapshotter"}', values: 0x600 1x9 2x9}
       - {series: 'meridian_top_writer_session{node="s"}', values: 999999x620}
       - {series: 'meridian_top_writer_bytes_per_second{node="s"}', values: 2000000x620}
@@ -424,7 +425,7 @@ tests:
       - {series: 'up{job="meridian",node="arbiter",role="sequencer",site="north"}', values: 1x30}
       - {series: 'up{job="meridian",node="s",role="sequencer",site="west"}', values: 1x24 0x5}
       - {series: 'up{job="meridian",node="m",role="matching+gateway",site="west"}', values: 1x24 0x5}
-      - {series: 'meridian_up_and_ready{node="s",role="sequencer",site="west"}', values: 1x14 0x4 1x4 stale}
+      - {series: 'meridian_up_and_ready{job="meridian",node="s",role="sequencer",site="west"}', values: 1x14 0x4 1x4 stale}
       - {series: 'meridian_lag_ms{node="m",role="matching+gateway",site="west"}', values: 130x4 1500x4 130x14 stale}
     promql_expr_test:
       - {eval_time: 4m, expr: &standby 'count by (site) (ALERTS{alertstate="firing",alertname="StandbyBehind"})', exp_samples: []}
@@ -440,7 +441,7 @@ tests:
       - {series: 'meridian_voters{node="a",role="sequencer"}', values: 3x5}
       - {series: 'meridian_up_and_ready{node="a",role="sequencer"}', values: 1x5}
       - {series: 'meridian_up_and_ready{node="b",role="sequencer"}', values: 1x5}
-      - {series: 'meridian_up_and_ready{node="s",role="sequencer"}', values: 1x5}
+      - {series: 'meridian_up_and_ready{job="meridian",node="s",role="sequencer"}', values: 1x5}
       - {series: 'meridian_standby{node="s",role="sequencer"}', values: 1x5}
     promql_expr_test:
       - {eval_time: 4m, expr: 'count(ALERTS{alertstate="firing",alertname="NoSpareSequencer"})', exp_samples: [{value: 1}]}

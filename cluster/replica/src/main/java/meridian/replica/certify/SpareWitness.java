@@ -44,24 +44,23 @@ public final class SpareWitness {
         chooseAmong(witnesses);
     }
 
-    /** The limit is the widest that still keeps one witness more than a majority close behind. */
+    /** The spare is the foremost after a majority, among those that have not been given up. */
     private void chooseAmong(int[] witnesses) {
-        long widest = WitnessPace.GIVEN_UP;
+        long foremost = WitnessPace.GIVEN_UP;
         int spare = 0;
         for (int witness : witnesses) {
-            long candidate = paces.get(witness).limit();
-            int kept = 0;
+            long candidate = paces.get(witness).reach();
+            int abreast = 0;
             for (int other : witnesses) {
-                kept += paces.get(other).limit() >= candidate ? 1 : 0;
+                abreast += paces.get(other).reach() >= candidate ? 1 : 0;
             }
-            if (kept > Certifier.majorityOf(witnesses) && candidate > widest) {
-                widest = candidate;
+            if (abreast > Certifier.majorityOf(witnesses) && candidate > foremost) {
+                foremost = candidate;
                 spare = witness;
             }
         }
-        boolean limits = widest != WitnessPace.GIVEN_UP && widest != WitnessPace.UNLIMITED;
-        limit = limits ? widest : NO_LIMIT;
-        awaited = limits ? spare : 0;
+        limit = spare == 0 ? NO_LIMIT : paces.get(spare).limit();
+        awaited = limit == NO_LIMIT ? 0 : spare;
     }
 
     /** The record beyond which desks admit only what is urgent, or {@link #NO_LIMIT}. */

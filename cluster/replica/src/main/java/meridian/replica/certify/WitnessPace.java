@@ -9,7 +9,6 @@ import meridian.platform.Miniature;
  * ground. One that has stalled, or is far too slow, is given up until it has caught up by itself. Times are in samples.
  */
 final class WitnessPace {
-    static final long UNLIMITED = Long.MAX_VALUE;
     static final long GIVEN_UP = -1;
 
     /** A witness that is waited for may be behind by what it applies in this time. */
@@ -102,11 +101,13 @@ final class WitnessPace {
         limit = Math.max(limit, applied.ago(0) + allowance);
     }
 
+    /** The record that it has applied, or {@link #GIVEN_UP}. */
+    long reach() {
+        return givenUp ? GIVEN_UP : applied.ago(0);
+    }
+
     long limit() {
-        if (givenUp) {
-            return GIVEN_UP;
-        }
         boolean pausedWhileKeepingUp = still >= PAUSED && lags.ago(still) < BUSY;
-        return untilRelease == 0 || pausedWhileKeepingUp ? UNLIMITED : limit;
+        return untilRelease == 0 || pausedWhileKeepingUp ? SpareWitness.NO_LIMIT : limit;
     }
 }
