@@ -339,7 +339,7 @@ tests:
     input_series:
       - {series: 'meridian_leader{node="a"}', values: 1x620}
       - {series: 'up{job="meridian",node="r",role="risk+snapshotter"}', values: 0x620}
-      - {series: 'meridian_up_and_ready{job="meridian",node="s",role="risk+snapshotter"}', values: 1x620}
+      - {series: 'meridian_up_and_ready{node="s",role="risk+snapshotter"}', values: 1x620}
       - {series: 'meridian_venue_disk_level{node="s",role="risk+snapshotter"}', values: 0x600 1x9 2x9}
       - {series: 'meridian_top_writer_session{node="s"}', values: 999999x620}
       - {series: 'meridian_top_writer_bytes_per_second{node="s"}', values: 2000000x620}
@@ -425,7 +425,7 @@ tests:
       - {series: 'up{job="meridian",node="arbiter",role="sequencer",site="north"}', values: 1x30}
       - {series: 'up{job="meridian",node="s",role="sequencer",site="west"}', values: 1x24 0x5}
       - {series: 'up{job="meridian",node="m",role="matching+gateway",site="west"}', values: 1x24 0x5}
-      - {series: 'meridian_up_and_ready{job="meridian",node="s",role="sequencer",site="west"}', values: 1x14 0x4 1x4 stale}
+      - {series: 'meridian_up_and_ready{node="s",role="sequencer",site="west"}', values: 1x14 0x4 1x4 stale}
       - {series: 'meridian_lag_ms{node="m",role="matching+gateway",site="west"}', values: 130x4 1500x4 130x14 stale}
     promql_expr_test:
       - {eval_time: 4m, expr: &standby 'count by (site) (ALERTS{alertstate="firing",alertname="StandbyBehind"})', exp_samples: []}
@@ -441,7 +441,7 @@ tests:
       - {series: 'meridian_voters{node="a",role="sequencer"}', values: 3x5}
       - {series: 'meridian_up_and_ready{node="a",role="sequencer"}', values: 1x5}
       - {series: 'meridian_up_and_ready{node="b",role="sequencer"}', values: 1x5}
-      - {series: 'meridian_up_and_ready{job="meridian",node="s",role="sequencer"}', values: 1x5}
+      - {series: 'meridian_up_and_ready{node="s",role="sequencer"}', values: 1x5}
       - {series: 'meridian_standby{node="s",role="sequencer"}', values: 1x5}
     promql_expr_test:
       - {eval_time: 4m, expr: 'count(ALERTS{alertstate="firing",alertname="NoSpareSequencer"})', exp_samples: [{value: 1}]}
