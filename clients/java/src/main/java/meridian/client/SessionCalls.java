@@ -206,6 +206,7 @@ final class SessionCalls implements SessionListener, Duty {
         try {
             config.timelineListener().accept(name);
         } catch (Throwable e) {
+            session.close(); // At once, or the rest of this read could resend requests in that timeline.
             onListenerFailure(e);
         }
     }
@@ -213,8 +214,12 @@ final class SessionCalls implements SessionListener, Duty {
     /** It ends this session, and none of the others in its group. */
     private void onListenerFailure(Throwable e) {
         listenerHasThrown = true;
-        ending = failure(e);
-        LOG.error("{} failed", config, e);
+        if (e instanceof SessionException chosen) {
+            ending = chosen;
+        } else {
+            ending = failure(e);
+            LOG.error("{} failed", config, e);
+        }
         entry.attend();
     }
 

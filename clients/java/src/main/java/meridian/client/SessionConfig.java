@@ -78,6 +78,20 @@ public record SessionConfig(
         return new SessionConfig(gateways, sessionId, password, firstResponse, network, timeline, listener);
     }
 
+    /**
+     * For a client whose requests rest on what it has read in that timeline. It fails with a {@link SessionException} in any other, before
+     * it sends or resends anything there. Every timeline will do for {@link TimelineName#NONE}.
+     */
+    public SessionConfig onlyIn(long timelineName) {
+        return onTimeline(name -> {
+            if (timelineName != TimelineName.NONE && TimelineName.parse(name) != timelineName) {
+                throw new SessionException(
+                        "session " + sessionId + " has ended, since the venue has begun another timeline");
+            }
+            timelineListener.accept(name);
+        });
+    }
+
     /** For example, a network that speaks TLS. */
     public SessionConfig over(Supplier<ClientNetwork> newNetwork) {
         return new SessionConfig(gateways, sessionId, password, firstResponse, newNetwork, timeline, timelineListener);

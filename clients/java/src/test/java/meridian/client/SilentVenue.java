@@ -29,12 +29,21 @@ class SilentVenue implements ClientNetwork {
                     onSent((DirectBuffer) arguments[0]);
                     yield null;
                 }
+                case "close" -> {
+                    this.closed = true;
+                    yield null;
+                }
                 default -> null;
             });
     private LinkHandler handler;
     private boolean answered;
+    private boolean closed;
 
     void onSent(DirectBuffer packet) {}
+
+    String timeline() {
+        return OrderEntry.SESSION_NAME;
+    }
 
     @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler linkHandler) {
@@ -47,7 +56,7 @@ class SilentVenue implements ClientNetwork {
         if (handler != null && !answered) {
             answered = true;
             handler.onOpen(link);
-            receive(new LoginAccepted(OrderEntry.SESSION_NAME, 1).encode());
+            receive(new LoginAccepted(timeline(), 1).encode());
             receive(new Notice(Notice.Code.LOGGED_IN, 1, "epoch").encode());
             UnsafeBuffer loggedIn =
                     new UnsafeBuffer(new byte[1 + Envelope.HEADER_BYTES + LoggedInEncoder.BLOCK_LENGTH]);
@@ -63,7 +72,9 @@ class SilentVenue implements ClientNetwork {
     }
 
     private void receive(DirectBuffer packet) {
-        handler.onFrame(link, packet, 0, packet.capacity());
+        if (!closed) {
+            handler.onFrame(link, packet, 0, packet.capacity());
+        }
     }
 
     @Override

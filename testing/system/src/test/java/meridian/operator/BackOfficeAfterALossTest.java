@@ -3,7 +3,14 @@ package meridian.operator;
 import static meridian.operator.OfficeDesk.money;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import meridian.operator.OfficeDesk.Answer;
+import meridian.operator.cluster.Await;
+import meridian.operator.office.Clerk;
+import meridian.operator.office.Errand;
+import meridian.operator.office.NewAccount;
 import meridian.operator.office.http.OfficeServer;
 import meridian.operator.venue.ExampleVenue;
 import meridian.operator.venue.MasterKeyFile;
@@ -63,6 +70,55 @@ class BackOfficeAfterALossTest extends BackupScene {
             softly.assertThat(again.text("secret")).isNotEmpty().isNotEqualTo(lost.text("secret"));
             softly.assertThat(desk.post("/accounts", "ben", "{}").text("key")).isEqualTo(again.text("key"));
             softly.assertThat(desk.post("/accounts", "ann", "{}").text("key")).isEqualTo(kept.text("key"));
+            softly.assertAll();
+        }
+    }
+
+    @Test
+    void aServerThatLivesThroughItUsesNothingThatItHasReadBefore() {
+        open();
+        succeed("open-account 999999");
+        succeed("open-session 41 --kind operator --roles members");
+        try (OfficeServer server = OfficeDesk.serverOf(cluster, HOLDING);
+                Clerk clerk =
+                        new Clerk(cluster.cluster(), 41, cluster.passwords().of(41), new AtomicLong())) {
+            OfficeDesk desk = deskAt(server);
+            backUp();
+            succeed("list-asset DOGE 8");
+            succeed("deposit 12 5 DOGE --reference chain-1");
+            Await.found(
+                    "the deposit",
+                    Duration.ofMinutes(2),
+                    "it is not shown",
+                    () -> Optional.of(desk.get("/accounts/12"))
+                            .filter(answer -> answer.body().toString().contains("DOGE")));
+            Errand waiting = new Errand(clerk);
+            assertThat(waiting.losses()).isEmpty();
+
+            restore();
+            reopen();
+            succeed("list-asset WBTC 8");
+            succeed("list-asset DOGE 8");
+
+            SoftAssertions softly = new SoftAssertions();
+            softly.assertThatThrownBy(() -> waiting.carryOut(new NewAccount(500, 0, 1, 0)))
+                    .hasMessageContaining("another timeline");
+            softly.assertThat(succeed("open-account 500")).contains("500");
+            Await.found(
+                    "the listing",
+                    Duration.ofMinutes(2),
+                    "it is not shown",
+                    () -> Optional.of(desk.post(
+                                    "/deposits", "chain-2", money(11, "1000").replace("USD", "DOGE")))
+                            .filter(answer -> answer.status() < 300));
+            softly.assertThat(succeed("reference chain-2")).contains("DOGE");
+
+            desk.post("/account-numbers", "x", "{\"highest\":600}");
+            softly.assertThat(desk.post("/accounts", "ann", "{}").text("account"))
+                    .isEqualTo("602");
+            desk.post("/account-numbers", "x", "{\"highest\":700}");
+            softly.assertThat(desk.post("/accounts", "ben", "{}").text("account"))
+                    .isEqualTo("702");
             softly.assertAll();
         }
     }

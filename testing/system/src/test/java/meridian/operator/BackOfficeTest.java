@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.operator.OfficeDesk.Answer;
 import meridian.operator.cluster.Await;
 import meridian.operator.local.Launch;
@@ -331,6 +333,102 @@ class BackOfficeTest {
 
         assertThat(load("transfers --as 44", HEADER + rows).output())
                 .contains("booked: 40. Booked before: 0. Refused: 0.");
+    }
+
+    @Test
+    void andLetsNoRowOvertakeAnother() throws IOException {
+        int account = signUp("lou", "1");
+        succeed("open-session 48 --kind operator --orders-per-second 10000 --burst 100");
+        String rows = IntStream.range(0, 2_000)
+                .mapToObj(row ->
+                        "deposit,%2$d,9,USD,in%1$dx\nwithdrawal,%2$d,9,USD,all%1$dx\nwithdrawal,%2$d,8,USD,late%1$dx\n"
+                                .formatted(row, account))
+                .collect(Collectors.joining());
+
+        assertThat(load("transfers --as 48", HEADER + rows).output().lines())
+                .filteredOn(line -> line.contains(", row "))
+                .extracting(line -> Integer.parseInt(line.replaceAll(".*, row ([0-9]+):.*", "$1")))
+                .isEqualTo(
+                        IntStream.range(0, 2_000).mapToObj(row -> 4 + 3 * row).toList());
+    }
+
+    @Test
+    void theOriginalOfAReferenceThatASpreadsheetHasCutPaysNothingMore() throws IOException {
+        int account = signUp("max", "1");
+        String row = "deposit," + account + ",5,USD,";
+        load("transfers", HEADER + row + "2027010800004710");
+
+        assertThat(load("transfers", HEADER + row + "2027010800004711").output())
+                .contains("row 2: nothing was moved", "'2027010800004710'");
+        assertThat(Shell.on(cluster.directory(), "deposit " + account + " 5 USD --reference 2027010800004711")
+                        .output())
+                .contains("nothing was moved");
+        assertThat(first.post("/deposits", "2027010800004711", money(account, "5"))
+                        .status())
+                .isEqualTo(409);
+        assertThat(balance(account)).isEqualByComparingTo("6");
+
+        String counter = HEADER + row + "2027010800004720\n" + row + "2027010800004721";
+        assertThat(load("transfers", counter).output()).contains("booked: 2.");
+        assertThat(load("transfers", counter).output()).contains("before: 2.");
+        assertThat(List.of("2027010800004730", "2027010800004731"))
+                .allMatch(
+                        key -> first.post("/deposits", key, money(account, "5")).status() == 201);
+    }
+
+    @Test
+    void noOtherTransferTakesTheReferenceOfAHoldsStep() {
+        int account = signUp("ned", "10");
+        first.post("/withdrawals", "ned-out", money(account, "4"));
+        String end = "end:%06d:ned-out".formatted(account);
+
+        assertThat(first.post("/withdrawals", end, money(account, "99")).status())
+                .isEqualTo(400);
+        assertThat(Shell.on(cluster.directory(), "deposit 12 1 USD --reference " + end)
+                        .output())
+                .contains("kept for withdrawals");
+        assertThat(first.post("/withdrawals/ned-out/approve", "x", "").text("state"))
+                .isEqualTo("approved");
+    }
+
+    @Test
+    void aHoldThatWasRefusedForItsAssetStaysRefused() {
+        int account = signUp("ola", "1");
+        String coins = money(account, "5").replace("USD", "OLA");
+        assertThat(first.post("/withdrawals", "ola-out", coins).text("code")).isEqualTo("UnknownAsset");
+        succeed("list-asset OLA 6");
+        succeed("deposit " + account + " 5 OLA --reference ola-coins");
+        balance(account);
+
+        assertThat(first.post("/withdrawals", "ola-out", coins).text("code")).isEqualTo("AlreadyRefused");
+    }
+
+    @Test
+    void aRequestThatGets401HasDoneNothing() {
+        int account = signUp("pam", "1000");
+        succeed("open-session 49 --kind operator --roles custody --orders-per-second 0");
+        OfficeDesk leaving =
+                new OfficeDesk(firstPort, "49:" + cluster.passwords().of(49));
+        AtomicInteger keys = new AtomicInteger();
+        List<CompletableFuture<String>> refused = Stream.generate(() -> CompletableFuture.supplyAsync(
+                        () -> Stream.generate(() -> "pam-" + keys.incrementAndGet())
+                                .filter(key -> OfficeDesk.send(leaving.request(
+                                                        "POST", "/withdrawals", key, money(account, "0.001")))
+                                                .status()
+                                        == 401)
+                                .findFirst()
+                                .orElseThrow(),
+                        work -> new Thread(work).start()))
+                .limit(16)
+                .toList();
+        Await.found("holds", PATIENCE, "too few", () -> Optional.of(keys.get()).filter(count -> count > 48));
+
+        succeed("disable-session 49");
+        refused.forEach(CompletableFuture::join);
+        balance(account);
+
+        assertThat(refused)
+                .allMatch(key -> first.get("/withdrawals/" + key.join()).status() == 404);
     }
 
     @Test

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.operator.cluster.Await;
 import meridian.operator.office.Clerk;
+import meridian.operator.office.Errand;
 import meridian.operator.office.Members;
 import meridian.operator.office.NewAccount;
 import meridian.operator.venue.MasterKeyFile;
@@ -74,13 +75,15 @@ class RecoverTest extends BackupScene {
         try (Clerk clerk =
                 new Clerk(cluster.cluster(), operator, cluster.passwords().of(operator), new AtomicLong())) {
             Members first = new Members(master.read(), 7);
-            assertThatThrownBy(() -> first.openAccount(clerk, "bob", account, terms))
+            assertThatThrownBy(() -> first.openAccount(new Errand(clerk), "bob", account, terms))
                     .hasMessageContaining("lost records");
 
-            first.goOnAbove(clerk, 500);
+            first.goOnAbove(new Errand(clerk), 500);
 
             Members atAnotherServer = new Members(master.read(), 7);
-            assertThat(atAnotherServer.openAccount(clerk, "bob", account, terms).accountId())
+            assertThat(atAnotherServer
+                            .openAccount(new Errand(clerk), "bob", account, terms)
+                            .accountId())
                     .isEqualTo(502);
         }
     }

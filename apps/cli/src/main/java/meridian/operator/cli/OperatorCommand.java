@@ -8,8 +8,10 @@ import meridian.client.RejectedException;
 import meridian.client.Response;
 import meridian.operator.OperatorException;
 import meridian.operator.office.Explanations;
+import meridian.operator.venue.Catalogue;
 import meridian.operator.venue.Passwords;
 import meridian.operator.venue.Venue;
+import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.RejectReason;
 import picocli.CommandLine.Option;
 
@@ -31,12 +33,23 @@ public abstract class OperatorCommand extends ClusterCommand {
     private boolean takesOver;
 
     private Venue venue;
+    private long timeline = TimelineName.NONE;
 
     protected Venue venue() {
         if (venue == null) {
             venue = target.venue(sessionId).takingOver(takesOver);
         }
         return venue;
+    }
+
+    /** Its requests then fail in any other timeline than that of these listings, where their IDs may belong to others. */
+    protected Catalogue relyingOn(Catalogue catalogue) {
+        timeline = catalogue.reference().timelines().present();
+        return catalogue;
+    }
+
+    protected OperatorClient operator() {
+        return venue().operatorIn(timeline);
     }
 
     /** Makes the request and, if the venue accepts it, says so. */
@@ -58,7 +71,7 @@ public abstract class OperatorCommand extends ClusterCommand {
             Function<OperatorClient, CompletableFuture<Response.Done>> request,
             Map<RejectReason, String> explanations) {
         try {
-            return venue().request(request);
+            return venue().requestIn(timeline, request);
         } catch (RejectedException e) {
             RejectReason reason = e.rejection().reason();
             String explanation = reason != RejectReason.NotPermitted && explanations.containsKey(reason)

@@ -41,6 +41,18 @@ public record Booking(TransferKind kind, int accountId, Asset asset, long atoms,
         return RejectReason.DuplicateReference;
     }
 
+    @Override
+    public int bytes() {
+        return DepositEncoder.BLOCK_LENGTH;
+    }
+
+    boolean hasContentsOf(Transfer other) {
+        return other.kind() == kind
+                && other.accountId() == accountId
+                && other.assetId() == asset.id()
+                && other.amount() == atoms;
+    }
+
     public String achievement() {
         String money = Catalogue.money(asset, atoms);
         return switch (kind) {

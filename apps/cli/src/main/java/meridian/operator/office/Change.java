@@ -10,6 +10,9 @@ import meridian.protocol.sbe.RejectReason;
 public interface Change {
     CompletableFuture<Response.Done> send(OperatorRequests operator);
 
+    /** The most that its request's block can have. A rate limit goes by that. */
+    int bytes();
+
     /** The rejection which says that it has been carried out before. */
     RejectReason repeat();
 

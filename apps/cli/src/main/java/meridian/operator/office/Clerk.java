@@ -1,7 +1,6 @@
 package meridian.operator.office;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -12,18 +11,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import meridian.client.OperatorClient;
-import meridian.client.OperatorRequests;
-import meridian.client.RejectedException;
-import meridian.client.RejectionText;
-import meridian.client.Response;
 import meridian.client.SessionConfig;
-import meridian.client.SessionException;
 import meridian.client.query.QueryClient;
 import meridian.client.query.QueryException;
-import meridian.client.query.ReferenceData.Asset;
-import meridian.client.query.SessionTerms;
-import meridian.client.query.VenueTimelines.Timeline;
-import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.venue.Catalogue;
 import meridian.operator.venue.Venue;
@@ -32,12 +22,13 @@ import meridian.platform.Daemons;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.protocol.sbe.RefusalReason;
-import meridian.protocol.sbe.RejectReason;
 
 /** A server's connections for one operator's session, for any thread. The venue checks the password and the roles, and records who asked. */
 public final class Clerk implements AutoCloseable {
     private static final Duration LOGIN_PATIENCE = Duration.ofSeconds(10);
     private static final long HEARTBEAT_MILLIS = 200;
+
+    private record Listings(Catalogue catalogue, long timeline) {}
 
     private final SessionConfig session;
     private final AtomicLong newestSequence;
@@ -45,8 +36,11 @@ public final class Clerk implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(new Daemons("clerk"));
     private final Network network;
     private final QueryClient queries;
-    private volatile Catalogue catalogue;
+    private volatile Listings listings;
+    private volatile long timeline;
+    private volatile boolean isRefused;
     private OperatorClient operator;
+    private long operatorsTimeline;
     private boolean isClosed;
 
     /** @param newestSequence of any outcome that the server has had, which every later query is to reflect */
@@ -61,6 +55,7 @@ public final class Clerk implements AutoCloseable {
                 () -> {
                     network.poll(0);
                     queries.doWork(System.nanoTime());
+                    noteConnection();
                 },
                 HEARTBEAT_MILLIS,
                 HEARTBEAT_MILLIS,
@@ -97,118 +92,70 @@ public final class Clerk implements AutoCloseable {
             throw queries.isRefused()
                     ? new Refusal(401, "Unauthorized", "the password is wrong, or the session is disabled")
                     : e;
+        } finally {
+            noteConnection();
         }
     }
 
-    public Optional<SessionTerms> session(int sessionId) {
-        return query(client -> Venue.termsOf(client, sessionId));
+    private void noteConnection() {
+        timeline = queries.connectedTimeline();
+        isRefused = queries.isRefused();
     }
 
-    public int highestAccountId() {
-        return query(QueryClient::venue).highestAccountId();
+    /** Whether the venue has refused the password. It then stays refused. */
+    public boolean isRefused() {
+        return isRefused;
     }
 
-    /** The timelines that began where records may have been lost, oldest first. */
-    public List<Timeline> losses() {
-        int anyAccount = highestAccountId(); // The reference data has the timelines too, but is far longer.
-        return query(client -> anyAccount == 0 ? client.reference().timelines() : client.timelines(anyAccount))
-                .all()
-                .stream()
-                .filter(Timeline::followsALoss)
-                .toList();
+    /** Of the newest connection for queries. */
+    long timeline() {
+        return timeline;
     }
 
-    public Asset asset(String symbol) {
-        return lookUp(listed -> listed.asset(symbol));
+    /** The listings that were last read, if that was in this timeline. */
+    Optional<Catalogue> catalogueOf(long wanted) {
+        return Optional.ofNullable(listings)
+                .filter(last -> last.timeline() == wanted)
+                .map(Listings::catalogue);
     }
 
-    public Asset asset(int assetId) {
-        return asset(Integer.toString(assetId));
+    void keep(Catalogue catalogue, long readIn) {
+        listings = new Listings(catalogue, readIn);
     }
 
-    /** For a listing's fixed terms. */
-    public <T> T lookUp(Function<Catalogue, T> terms) {
-        try {
-            if (catalogue != null) {
-                return terms.apply(catalogue);
-            }
-        } catch (OperatorException mayBeNew) {
-            catalogue = null;
-        }
-        Catalogue fresh = new Catalogue(query(QueryClient::reference));
-        catalogue = fresh;
-        try {
-            return terms.apply(fresh);
-        } catch (OperatorException e) {
-            throw new Refusal(422, RejectReason.UnknownAsset.name(), e.getMessage());
-        }
+    void heardOf(long sequence) {
+        newestSequence.accumulateAndGet(sequence, Math::max);
     }
 
-    /** Returns false if it had been carried out before, and throws a {@link Refusal} for any other rejection. */
-    public boolean carryOut(Change change) {
-        Optional<Response.Rejected> rejection = attempt(change::send);
-        if (rejection.isPresent() && rejection.get().reason() != change.repeat()) {
-            throw refusal(rejection.get(), change.explain(rejection.get(), number -> ""));
-        }
-        return rejection.isEmpty();
-    }
-
-    /** Empty if it has been carried out. */
-    public Optional<Response.Rejected> attempt(Function<OperatorRequests, CompletableFuture<Response.Done>> request) {
-        OperatorClient used = operator();
-        try {
-            newestSequence.accumulateAndGet(Venue.outcome(request.apply(used)).sequence(), Math::max);
-            return Optional.empty();
-        } catch (RejectedException e) {
-            newestSequence.accumulateAndGet(e.rejection().sequence(), Math::max);
-            return Optional.of(e.rejection());
-        } catch (SessionException e) {
-            forget(used);
-            session(sessionId()); // It throws if the password is the cause.
-            throw e;
-        }
-    }
-
-    public Refusal refusal(Response.Rejected rejection) {
-        return refusal(rejection, RejectionText.IN_UNITS.of(rejection));
-    }
-
-    Refusal refusal(Response.Rejected rejection, String explanation) {
-        int status = switch (rejection.reason()) {
-            case NotPermitted -> 403;
-            case ReferenceConflict, SimilarReference, ReferenceContentsUnknown -> 409;
-            case RateLimit -> 429;
-            case SessionDisabled, LoginEnded -> 401;
-            default -> 422;
-        };
-        return new Refusal(
-                status,
-                rejection.reason().name(),
-                Explanations.common(rejection.reason(), sessionId()).orElse(explanation));
-    }
-
-    /** Only a change logs in, so a program that only reads ends nobody's login. */
-    private OperatorClient operator() {
+    /**
+     * A login that sends nothing in any other timeline. Only a change logs in, so a program that only reads ends nobody's login.
+     *
+     * @param beforeLogin throws if the password is wrong or the timeline is over, which a login's failure would not show
+     */
+    OperatorClient operatorIn(long wanted, Runnable beforeLogin) {
         long askedNanos = System.nanoTime();
         synchronized (this) {
             if (isClosed) {
                 throw ended();
             }
-            if (operator == null) {
+            if (operator == null || operatorsTimeline != wanted) {
                 if (System.nanoTime() - askedNanos > LOGIN_PATIENCE.toNanos() / 2) {
                     throw Refusal.unavailable("session " + sessionId() + " cannot log in");
                 }
-                session(sessionId()); // A login's failure would not show whether the password is the cause.
-                operator = OperatorClient.connect(session, LOGIN_PATIENCE);
+                beforeLogin.run();
+                if (operator != null) {
+                    forget(operator);
+                }
+                operator = OperatorClient.connect(session.onlyIn(wanted), LOGIN_PATIENCE);
+                operatorsTimeline = wanted;
             }
             return operator;
         }
     }
 
-    private synchronized void forget(OperatorClient ended) {
+    synchronized void forget(OperatorClient ended) {
         if (operator == ended) {
             operator = null;
-            catalogue = null; // The venue may have lost a listing.
             ended.close();
         }
     }

@@ -18,22 +18,22 @@ public final class Corrections {
 
     private Corrections() {}
 
-    public static Reversal reverse(Clerk clerk, String reference) {
+    public static Reversal reverse(Errand errand, String reference) {
         long number = References.of(Withdrawals.requireNotReserved(reference));
-        boolean isNew = isYetToBeMade(clerk, ReferenceText.ofReversal(number))
-                && isNew(clerk, clerk.attempt(operator -> operator.reverseDeposit(reference)));
+        boolean isNew = isYetToBeMade(errand, ReferenceText.ofReversal(number))
+                && isNew(errand, errand.attempt(operator -> operator.reverseDeposit(reference)));
         return new Reversal(
-                transfer(clerk, number),
-                transfer(clerk, ReferenceText.ofReversal(number)).amount(),
+                transfer(errand, number),
+                transfer(errand, ReferenceText.ofReversal(number)).amount(),
                 isNew);
     }
 
     /** Returns false if it had been busted before. */
-    public static boolean bust(Clerk clerk, Execution trade) {
-        return isYetToBeMade(clerk, ReferenceText.ofBust(trade.id()))
+    public static boolean bust(Errand errand, Execution trade) {
+        return isYetToBeMade(errand, ReferenceText.ofBust(trade.id()))
                 && isNew(
-                        clerk,
-                        clerk.attempt(operator -> operator.bustTrade(terms -> terms.executionId(trade.id())
+                        errand,
+                        errand.attempt(operator -> operator.bustTrade(terms -> terms.executionId(trade.id())
                                 .instrumentId((short) trade.instrumentId())
                                 .price(trade.price())
                                 .quantity(trade.quantity())
@@ -45,32 +45,32 @@ public final class Corrections {
     }
 
     /** A repeat must succeed even where a new correction could not, as after a loss or on a book that has since been delisted. */
-    private static boolean isYetToBeMade(Clerk clerk, long number) {
-        return clerk.query(client -> client.transfer(number)).isEmpty();
+    private static boolean isYetToBeMade(Errand errand, long number) {
+        return errand.query(client -> client.transfer(number)).isEmpty();
     }
 
-    private static Transfer transfer(Clerk clerk, long number) {
-        return clerk.query(client -> client.transfer(number))
+    private static Transfer transfer(Errand errand, long number) {
+        return errand.query(client -> client.transfer(number))
                 .orElseThrow(() -> Refusal.unavailable("the venue has just lost records"));
     }
 
-    private static boolean isNew(Clerk clerk, Optional<Response.Rejected> outcome) {
+    private static boolean isNew(Errand errand, Optional<Response.Rejected> outcome) {
         if (outcome.isEmpty() || outcome.get().reason() == RejectReason.DuplicateReference) {
             return outcome.isEmpty();
         }
         if (outcome.get().reason() == RejectReason.UnknownTransfer) {
             throw Refusal.notFound("no deposit to an account has that reference");
         }
-        throw clerk.refusal(outcome.get(), explain(clerk, outcome.get()));
+        throw errand.refusal(outcome.get(), explain(errand, outcome.get()));
     }
 
-    private static String explain(Clerk clerk, Response.Rejected rejection) {
+    private static String explain(Errand errand, Response.Rejected rejection) {
         return switch (rejection.reason()) {
             case FeatureNotActive, UnknownRequest -> "corrections need cluster version 6 to be final";
             case OrdersOpen ->
                 "the venue would have to pay for an account that has open orders. Cancel them with 'meridian kill-switch', and repeat";
             case InsufficientFunds -> {
-                Asset asset = clerk.asset((int) rejection.detail());
+                Asset asset = errand.asset((int) rejection.detail());
                 yield "it would cost the venue %s, and its fee balance is %s. Deposit the rest to account 0, and repeat"
                         .formatted(
                                 Catalogue.money(asset, rejection.actual()),

@@ -1,21 +1,21 @@
 package meridian.operator.office;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import meridian.client.OperatorRequests;
 import meridian.client.RejectedException;
 import meridian.client.Response;
 import meridian.client.query.QueryClient;
+import meridian.client.query.SessionTerms;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.venue.Venue;
+import meridian.protocol.ReferenceText;
 import meridian.protocol.sbe.RejectReason;
 
 /** Sends many changes in their order, and keeps count of what has come of them. */
@@ -28,13 +28,13 @@ public final class Load {
     /** @param number as a spreadsheet shows it */
     public record Row(long number, Change change) {}
 
-    private final int sessionId;
+    private final SessionTerms session;
     private final SortedMap<Long, String> refusals = new TreeMap<>();
     private int done;
     private int repeated;
 
-    public Load(int sessionId) {
-        this.sessionId = sessionId;
+    public Load(SessionTerms session) {
+        this.session = session;
     }
 
     public int done() {
@@ -50,63 +50,82 @@ public final class Load {
         return refusals;
     }
 
-    /** Refuses the withdrawals that the back office has made already, and returns the other rows. */
-    public List<Row> withoutHeld(QueryClient client, List<Row> rows) {
+    /** Refuses the transfers that have been made under a reference which the venue would not recognise, and returns the other rows. */
+    public List<Row> withoutRepeats(QueryClient client, List<Row> rows) {
+        Set<Long> inFile = new HashSet<>();
         for (Row row : rows) {
             if (row.change() instanceof Booking booking) {
-                Withdrawals.objectionTo(client, booking).ifPresent(why -> refusals.put(row.number(), why));
+                inFile.add(ReferenceText.number(booking.reference()));
+            }
+        }
+        for (Row row : rows) {
+            if (row.change() instanceof Booking booking) {
+                Withdrawals.objectionTo(client, booking)
+                        .or(() -> SpreadsheetCopies.objectionTo(
+                                client, booking, earlier -> inFile.contains(earlier.reference())))
+                        .ifPresent(why -> refusals.put(row.number(), why));
             }
         }
         return rows.stream().filter(row -> !refusals.containsKey(row.number())).toList();
     }
 
-    /** If it throws, the counts still hold for the rows that have had an outcome. */
+    /**
+     * A row that met the rate limit could be overtaken by the next, so several go together only if the allowance is sure to last. If it
+     * throws, the counts still hold for the rows that have had an outcome.
+     */
     public void send(OperatorRequests operator, List<Row> rows) {
-        Deque<Row> waiting = new ArrayDeque<>(rows);
-        int atOnce = 1;
-        while (!waiting.isEmpty()) {
-            List<Row> sent = Stream.generate(waiting::poll)
-                    .limit(Math.min(atOnce, waiting.size()))
-                    .toList();
-            List<Row> again = settle(
-                    sent, sent.stream().map(row -> row.change().send(operator)).toList());
-            for (int index = again.size() - 1; index >= 0; index--) {
-                waiting.addFirst(again.get(index));
-            }
-            if (again.isEmpty()) {
-                atOnce = Math.min(MOST_AT_ONCE, 2 * atOnce);
-            } else {
-                atOnce = Math.max(1, sent.size() - again.size());
+        int bytes = rows.stream().mapToInt(row -> row.change().bytes()).max().orElse(0);
+        Allowance allowance = new Allowance(session.ordersPerSecond(), session.burst(), bytes);
+        int next = 0;
+        while (next < rows.size()) {
+            if (next > 0 && allowance.requestsLeft() == 0) {
                 Await.pause(RATE_LIMIT_REST);
             }
+            // It begins slowly, so that a session which lacks the role sends one row.
+            long atOnce = Math.max(1, Math.min(Math.min(next, MOST_AT_ONCE), allowance.requestsLeft()));
+            List<Row> sent = rows.subList(next, (int) Math.min(rows.size(), next + atOnce));
+            int settled = settle(
+                    sent, sent.stream().map(row -> row.change().send(operator)).toList(), allowance);
+            if (settled < sent.size()) {
+                Await.pause(RATE_LIMIT_REST);
+            }
+            next += settled;
         }
     }
 
-    /** Returns those that have met the session's rate limit, and any later ones that may have failed for lack of them. */
-    private List<Row> settle(List<Row> sent, List<CompletableFuture<Response.Done>> outcomes) {
-        List<Row> again = new ArrayList<>();
+    /** Returns how many came before the first that met the rate limit. */
+    private int settle(List<Row> sent, List<CompletableFuture<Response.Done>> outcomes, Allowance allowance) {
+        int limited = sent.size();
         for (int index = 0; index < sent.size(); index++) {
             Row row = sent.get(index);
             try {
-                Venue.outcome(outcomes.get(index));
+                allowance.charge(Venue.outcome(outcomes.get(index)).timeNanos());
                 done++;
             } catch (RejectedException e) {
                 RejectReason reason = e.rejection().reason();
+                if (reason == RejectReason.RateLimit) {
+                    limited = Math.min(limited, index);
+                    continue;
+                }
+                allowance.charge(e.rejection().timeNanos());
                 if (reason == row.change().repeat()) {
                     repeated++;
-                } else if (reason == RejectReason.RateLimit || !again.isEmpty()) {
-                    again.add(row);
                 } else {
                     refuse(row, e.rejection());
                 }
             }
         }
-        return again;
+        if (limited < sent.size() && sent.size() > 1) {
+            throw new OperatorException("the session's rate limit has been lowered, so row "
+                    + sent.get(limited).number() + " was not carried out, although rows up to "
+                    + sent.get(sent.size() - 1).number() + " may have been");
+        }
+        return limited;
     }
 
     private void refuse(Row row, Response.Rejected rejection) {
         RejectReason reason = rejection.reason();
-        String why = Explanations.common(reason, sessionId)
+        String why = Explanations.common(reason, session.sessionId())
                 .map(common -> common + " [" + reason + "]")
                 .orElseGet(() -> row.change().explain(rejection, number -> ""));
         if (reason == RejectReason.NotPermitted && done + repeated + refusals.size() == 0) {

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.PrimitiveIterator;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import meridian.client.Response;
@@ -39,63 +38,81 @@ public final class Members {
     public record Issued(ApiKey key, String secret, int accountId, boolean isRevoked, boolean isNew) {}
 
     private final MasterKey master;
-    private final int holdingAccountId;
+    private final AccountNumbers numbers;
     private volatile String answeredLoss = "";
 
     public Members(MasterKey master, int holdingAccountId) {
-        this.holdingAccountId = holdingAccountId;
+        this.numbers = new AccountNumbers(holdingAccountId);
         this.master = master;
     }
 
     /** If it is interrupted, it can leave an empty account that has no session and that nobody is told of. */
-    public Issued openAccount(Clerk clerk, String idempotencyKey, NewAccount account, Terms terms) {
-        List<Timeline> losses = clerk.losses();
-        String request = dated(clerk, "account " + idempotencyKey, losses);
-        return issue(clerk, request, () -> openUnusedAccount(clerk, account, losses), terms);
+    public Issued openAccount(Errand errand, String idempotencyKey, NewAccount account, Terms terms) {
+        List<Timeline> losses = errand.losses();
+        String request = dated(errand, "account " + idempotencyKey, losses);
+        return issue(errand, request, () -> openUnusedAccount(errand, account, losses), terms);
     }
 
-    /** After a loss of records, only the caller knows which numbers have been given out. An API key that nobody has marks that it has said. */
-    public void goOnAbove(Clerk clerk, int highestGiven) {
-        NewAccount empty = new NewAccount(0, 0, 1, 0);
-        IntSupplier next = () -> openNextAccount(clerk, empty, highestGiven);
-        int opened = clerk.highestAccountId() <= highestGiven ? next.getAsInt() : 0;
-        newest(clerk.losses())
-                .ifPresent(mark -> issue(clerk, mark, opened == 0 ? next : () -> opened, new Terms(true, 1, 1)));
+    /** After a loss of records, only the caller knows which numbers have been given out. An API key that nobody has marks what it has said. */
+    public void goOnAbove(Errand errand, int highestGiven) {
+        IntSupplier next = () -> numbers.openNext(errand, new NewAccount(0, 0, 1, 0), () -> 0, highestGiven);
+        List<Timeline> losses = errand.losses();
+        if (losses.isEmpty()) {
+            if (errand.highestAccountId() <= highestGiven) {
+                next.getAsInt();
+            }
+            return;
+        }
+        int count = 0;
+        while (issue(errand, mark(losses, count), next, new Terms(true, 1, 1)).accountId() <= highestGiven) {
+            count++;
+        }
     }
 
-    private int openUnusedAccount(Clerk clerk, NewAccount account, List<Timeline> losses) {
-        Optional<String> loss = newest(losses).filter(mark -> !mark.equals(answeredLoss));
-        if (loss.isPresent()) {
-            if (!hasIssued(clerk, loss.get())) {
+    private int openUnusedAccount(Errand errand, NewAccount account, List<Timeline> losses) {
+        if (!losses.isEmpty() && !mark(losses, 0).equals(answeredLoss)) {
+            if (issued(errand, mark(losses, 0)).isEmpty()) {
                 throw new Refusal(
                         410,
                         "HistoryLost",
                         "the venue has lost records, so the next number may be a lost customer's."
                                 + " Name the highest that you have been given, with POST /v1/account-numbers");
             }
-            answeredLoss = loss.get();
+            answeredLoss = mark(losses, 0);
         }
-        return openNextAccount(clerk, account, 0);
+        return numbers.openNext(errand, account, () -> highestMarked(errand, losses), 0);
     }
 
-    /** As the request for the key that marks it. */
-    private static Optional<String> newest(List<Timeline> losses) {
-        return losses.stream().reduce((earlier, later) -> later).map(timeline -> "loss " + timeline.name());
+    /** The request for a key that marks the newest loss. Staff make another whenever they name a higher number. */
+    private static String mark(List<Timeline> losses, int count) {
+        return "loss " + losses.get(losses.size() - 1).name() + (count == 0 ? "" : " " + count);
     }
 
-    private static boolean hasIssued(Clerk clerk, String request) {
+    /** No lost account had a higher number. */
+    private static int highestMarked(Errand errand, List<Timeline> losses) {
+        return IntStream.iterate(0, count -> !losses.isEmpty(), count -> count + 1)
+                .mapToObj(count -> issued(errand, mark(losses, count)))
+                .takeWhile(Optional::isPresent)
+                .mapToInt(key -> key.orElseThrow().accountId())
+                .max()
+                .orElse(0);
+    }
+
+    private static Optional<SessionTerms> issued(Errand errand, String request) {
         long nonce = nonceOf(request);
         return sessionIds(nonce)
-                .mapToObj(clerk::session)
+                .mapToObj(errand::session)
                 .takeWhile(Optional::isPresent)
-                .anyMatch(there -> there.orElseThrow().key().nonce() == nonce);
+                .map(Optional::orElseThrow)
+                .filter(there -> there.key().nonce() == nonce)
+                .findFirst();
     }
 
     /** A key that was lost may have leaked and been revoked, so its request makes another after the loss. No idempotency key has a tab. */
-    private static String dated(Clerk clerk, String request, List<Timeline> losses) {
+    private static String dated(Errand errand, String request, List<Timeline> losses) {
         String dated = request;
         for (Timeline loss : losses) {
-            if (hasIssued(clerk, dated)) {
+            if (issued(errand, dated).isPresent()) {
                 break;
             }
             dated = request + "\t" + loss.name();
@@ -103,36 +120,36 @@ public final class Members {
         return dated;
     }
 
-    public Issued openKey(Clerk clerk, String idempotencyKey, int accountId, Terms terms) {
-        String request = dated(clerk, "key " + accountId + " " + idempotencyKey, clerk.losses());
-        return issue(clerk, request, () -> accountId, terms);
+    public Issued openKey(Errand errand, String idempotencyKey, int accountId, Terms terms) {
+        String request = dated(errand, "key " + accountId + " " + idempotencyKey, errand.losses());
+        return issue(errand, request, () -> accountId, terms);
     }
 
-    private Issued issue(Clerk clerk, String request, IntSupplier account, Terms terms) {
+    private Issued issue(Errand errand, String request, IntSupplier account, Terms terms) {
         long nonce = nonceOf(request);
         int accountId = 0;
         for (PrimitiveIterator.OfInt ids = sessionIds(nonce).iterator(); ids.hasNext(); ) {
             ApiKey key = new ApiKey(ids.nextInt(), nonce);
-            Optional<SessionTerms> there = clerk.session(key.sessionId());
+            Optional<SessionTerms> there = errand.session(key.sessionId());
             if (there.isEmpty()) {
                 accountId = accountId != 0 ? accountId : account.getAsInt();
-                if (open(clerk, key, accountId, terms)) {
+                if (open(errand, key, accountId, terms)) {
                     return new Issued(key, master.secretOf(key), accountId, false, true);
                 }
-                there = clerk.session(key.sessionId());
+                there = errand.session(key.sessionId());
             }
             if (there.orElseThrow(() -> Refusal.unavailable("the venue has lost records"))
                     .key()
                     .equals(key)) {
-                return repeat(clerk, there.get(), terms);
+                return repeat(errand, there.get(), terms);
             }
         }
         throw new Refusal(422, RejectReason.VenueFull.name(), "nearly all IDs of sessions are taken");
     }
 
-    private Issued repeat(Clerk clerk, SessionTerms session, Terms terms) {
+    private Issued repeat(Errand errand, SessionTerms session, Terms terms) {
         // It opens nothing, but the venue thereby checks that this member of staff may have the secret.
-        open(clerk, session.key(), session.accountId(), terms);
+        open(errand, session.key(), session.accountId(), terms);
         if (session.readOnly() != terms.readOnly()) {
             throw new Refusal(409, "KeyConflict", "this idempotency key has made an API key with other rights");
         }
@@ -141,11 +158,11 @@ public final class Members {
     }
 
     /** Returns false if the session's ID is taken. */
-    private boolean open(Clerk clerk, ApiKey key, int accountId, Terms terms) {
-        Optional<Response.Rejected> rejection = clerk.attempt(operator -> operator.openApiKey(
+    private boolean open(Errand errand, ApiKey key, int accountId, Terms terms) {
+        Optional<Response.Rejected> rejection = errand.attempt(operator -> operator.openApiKey(
                 key, master.secretOf(key), accountId, terms.readOnly(), terms.ordersPerSecond(), terms.burst()));
         if (rejection.isPresent() && rejection.get().reason() != RejectReason.AlreadyExists) {
-            throw clerk.refusal(rejection.get());
+            throw errand.refusal(rejection.get());
         }
         return rejection.isEmpty();
     }
@@ -164,21 +181,6 @@ public final class Members {
 
     private static long hash(String text) {
         return ReferenceText.number("office " + text);
-    }
-
-    /** One at a time, since all would choose the same ID. */
-    private synchronized int openNextAccount(Clerk clerk, NewAccount account, int above) {
-        for (int attempt = 0; attempt < MOST_TRIES; attempt++) {
-            // The holding account may be yet to be opened.
-            int highest = Math.max(Math.max(above, holdingAccountId), clerk.highestAccountId());
-            int accountId = highest < NewAccount.HIGHEST_ID
-                    ? highest + 1
-                    : ThreadLocalRandom.current().nextInt(1, NewAccount.HIGHEST_ID);
-            if (accountId != holdingAccountId && clerk.carryOut(account.withId(accountId))) {
-                return accountId;
-            }
-        }
-        throw new Refusal(422, RejectReason.VenueFull.name(), "nearly all IDs of accounts are taken");
     }
 
     public static String rights(boolean readOnly) {
@@ -202,18 +204,18 @@ public final class Members {
         return all;
     }
 
-    public static void revoke(Clerk clerk, ApiKey key) {
+    public static void revoke(Errand errand, ApiKey key) {
         // A slip of the hand must not disable somebody else's session.
         if (key.nonce() == 0
-                || clerk.session(key.sessionId())
+                || errand.session(key.sessionId())
                         .filter(session -> session.key().equals(key))
                         .isEmpty()) {
             throw Refusal.notFound("there is no key " + key);
         }
         Optional<Response.Rejected> rejection =
-                clerk.attempt(operator -> operator.disableSession(key.sessionId(), true));
+                errand.attempt(operator -> operator.disableSession(key.sessionId(), true));
         if (rejection.isPresent()) {
-            throw clerk.refusal(rejection.get());
+            throw errand.refusal(rejection.get());
         }
     }
 }

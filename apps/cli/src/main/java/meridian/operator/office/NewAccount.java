@@ -5,6 +5,7 @@ import java.util.function.LongFunction;
 import meridian.client.OperatorRequests;
 import meridian.client.RejectionText;
 import meridian.client.Response;
+import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.RejectReason;
 
 /** @param clearingSessionId 0 for none */
@@ -20,6 +21,11 @@ public record NewAccount(int accountId, int clearingSessionId, int maxOpenOrders
     @Override
     public CompletableFuture<Response.Done> send(OperatorRequests operator) {
         return operator.openAccount(accountId, clearingSessionId, maxOpenOrders, maxIcebergs);
+    }
+
+    @Override
+    public int bytes() {
+        return OpenAccountEncoder.BLOCK_LENGTH;
     }
 
     @Override

@@ -15,6 +15,10 @@ public final class Refusal extends RuntimeException {
         this.code = code;
     }
 
+    public boolean saysNothingWasDone() {
+        return httpStatus >= 400 && httpStatus <= 404;
+    }
+
     public static Refusal invalid(String message) {
         return new Refusal(400, "InvalidRequest", message);
     }

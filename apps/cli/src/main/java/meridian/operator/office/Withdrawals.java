@@ -3,7 +3,6 @@ package meridian.operator.office;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.regex.Pattern;
-import meridian.client.Response;
 import meridian.client.query.QueryClient;
 import meridian.client.query.QueryException;
 import meridian.client.query.ReferenceData.Asset;
@@ -22,9 +21,7 @@ import meridian.protocol.sbe.TransferKind;
 public record Withdrawals(int holdingAccountId) {
     public static final int LONGEST_REFERENCE = 100;
 
-    private static final Pattern OWN_REFERENCE = Pattern.compile("hold:.*|(held|end|void):[0-9]{6}:.*");
-
-    private static final String ALREADY_REFUSED = "AlreadyRefused";
+    private static final Pattern LATER_STEP = Pattern.compile("(held|end|void):[0-9]{6}:.*");
 
     public enum State {
         /** The money has left the customer's account, and has yet to reach the holding account. */
@@ -50,64 +47,68 @@ public record Withdrawals(int holdingAccountId) {
             return "%s:%06d:%s".formatted(step, accountId, reference);
         }
 
+        private Booking unheld() {
+            return new Booking(TransferKind.Withdrawal, accountId, asset, atoms, reference);
+        }
+
+        private Booking refund() {
+            return step("end", TransferKind.Deposit, accountId);
+        }
+
+        private boolean isDecidedBy(Transfer end) {
+            return refund().hasContentsOf(end)
+                    || (end.accountId() != accountId
+                            && step("end", TransferKind.Withdrawal, end.accountId())
+                                    .hasContentsOf(end));
+        }
+
         private Booking step(String step, TransferKind kind, int movedAccountId) {
             return new Booking(kind, movedAccountId, asset, atoms, referenceOf(step));
         }
     }
 
     /** Returns false if it had been held before. It may have been decided since. */
-    public boolean hold(Clerk clerk, Withdrawal withdrawal) {
-        requireHoldingAccount(clerk);
-        boolean isNew = debit(clerk, withdrawal.debit());
+    public boolean hold(Errand errand, Withdrawal withdrawal) {
+        requireHoldingAccount(errand);
+        if (SpreadsheetCopies.mayExistOf(withdrawal.unheld())
+                && find(errand, withdrawal.debit().reference()).isEmpty()) {
+            SpreadsheetCopies.requireNone(errand, withdrawal.unheld());
+        }
+        boolean isNew = debitUnlessClosed(errand, withdrawal.debit());
         try {
-            park(clerk, withdrawal);
+            park(errand, withdrawal);
         } catch (Refusal e) {
             // A refusal would say that the customer still has the money.
             throw Refusal.unavailable("the money has left the account, but the hold is unfinished: " + e.getMessage());
         }
-        requireNotPaid(clerk, withdrawal);
+        requireNotPaid(errand, withdrawal);
         return isNew;
     }
 
-    /** An earlier copy may be stuck at another server, so no refusal is given until the reference is closed to that copy too. */
-    private static boolean debit(Clerk clerk, Booking debit) {
+    private static boolean debitUnlessClosed(Errand errand, Booking debit) {
         try {
-            return debitUnlessClosed(clerk, debit);
-        } catch (Refusal refusal) {
-            if (refusal.httpStatus != 422 || refusal.code.equals(ALREADY_REFUSED)) {
-                throw refusal;
-            }
-            Booking closing = new Booking(debit.kind(), debit.accountId(), debit.asset(), 0, debit.reference());
-            RejectReason reason =
-                    clerk.attempt(closing::send).map(Response.Rejected::reason).orElseThrow(() -> refusal);
-            return switch (reason) {
-                case ReferenceConflict -> debitUnlessClosed(clerk, debit);
-                case DuplicateReference -> throw refusal;
-                case InvalidField, UnknownAccount -> throw refusal; // Cluster version 6 is not final.
-                default -> throw Refusal.unavailable("the hold is undecided, since " + refusal.getMessage());
-            };
-        }
-    }
-
-    private static boolean debitUnlessClosed(Clerk clerk, Booking debit) {
-        try {
-            return clerk.carryOut(debit);
+            return errand.carryOut(debit);
         } catch (Refusal e) {
             boolean isClosed = e.code.equals(RejectReason.ReferenceConflict.name())
-                    && find(clerk, debit.reference()).filter(Booking::isClosing).isPresent();
+                    && find(errand, debit.reference())
+                            .filter(Booking::isClosing)
+                            .isPresent();
             throw isClosed
-                    ? new Refusal(422, ALREADY_REFUSED, "a hold with this key has been refused; give a new one another")
+                    ? new Refusal(
+                            422,
+                            FinalRefusals.ALREADY_REFUSED,
+                            "a hold with this key has been refused; give a new one another")
                     : e;
         }
     }
 
     /** Cancels one that has been carried out without a hold. Only a query that follows an outcome is sure to show that. */
-    private void requireNotPaid(Clerk clerk, Withdrawal withdrawal) {
-        if (find(clerk, withdrawal.reference())
+    private void requireNotPaid(Errand errand, Withdrawal withdrawal) {
+        if (find(errand, withdrawal.reference())
                         .filter(Withdrawals::isWithdrawal)
                         .isPresent()
-                && clerk.query(client -> stateOf(client, withdrawal)) != State.APPROVED) {
-            cancel(clerk, withdrawal);
+                && errand.query(client -> stateOf(client, withdrawal)) != State.APPROVED) {
+            cancel(errand, withdrawal);
             throw new Refusal(
                     409,
                     RejectReason.ReferenceConflict.name(),
@@ -116,26 +117,27 @@ public record Withdrawals(int holdingAccountId) {
     }
 
     /** The venue checks its cover and its own freeze again. Returns false if it had been approved before. */
-    public boolean approve(Clerk clerk, Withdrawal withdrawal) {
-        int holder = park(clerk, withdrawal);
-        requireNotPaid(clerk, withdrawal);
-        if (find(clerk, withdrawal.referenceOf("end")).isEmpty()
-                && clerk.query(client -> client.account(withdrawal.accountId())).withdrawalsFrozen()) {
+    public boolean approve(Errand errand, Withdrawal withdrawal) {
+        int holder = park(errand, withdrawal);
+        requireNotPaid(errand, withdrawal);
+        if (find(errand, withdrawal.referenceOf("end")).isEmpty()
+                && errand.query(client -> client.account(withdrawal.accountId()))
+                        .withdrawalsFrozen()) {
             throw new Refusal(
                     422,
                     RejectReason.WithdrawalsFrozen.name(),
                     "withdrawals are frozen, for account " + withdrawal.accountId() + " or for all");
         }
-        return decide(clerk, withdrawal.step("end", TransferKind.Withdrawal, holder), "cancelled");
+        return decide(errand, withdrawal, withdrawal.step("end", TransferKind.Withdrawal, holder));
     }
 
     /** Only the caller's own records can tell whether lost ones had its approval, after which a cancel would pay it a second time. */
-    public static void requireNoApprovalLost(Clerk clerk, Withdrawal withdrawal) {
-        long heldAt = clerk.query(client -> debitOf(client, withdrawal.reference()))
+    public static void requireNoApprovalLost(Errand errand, Withdrawal withdrawal) {
+        long heldAt = errand.query(client -> debitOf(client, withdrawal.reference()))
                 .map(Transfer::sequence)
                 .orElse(0L);
-        if (clerk.losses().stream().anyMatch(loss -> loss.firstSequence() > heldAt)
-                && find(clerk, withdrawal.referenceOf("end")).isEmpty()) {
+        if (errand.losses().stream().anyMatch(loss -> loss.firstSequence() > heldAt)
+                && find(errand, withdrawal.referenceOf("end")).isEmpty()) {
             throw new Refusal(
                     410,
                     "HistoryLost",
@@ -145,34 +147,37 @@ public record Withdrawals(int holdingAccountId) {
     }
 
     /** Returns false if it had been cancelled before. While the venue refuses all withdrawals, it stays {@code CANCELLING}. */
-    public boolean cancel(Clerk clerk, Withdrawal withdrawal) {
-        int holder = park(clerk, withdrawal);
-        boolean isNew = decide(clerk, withdrawal.step("end", TransferKind.Deposit, withdrawal.accountId()), "approved");
+    public boolean cancel(Errand errand, Withdrawal withdrawal) {
+        int holder = park(errand, withdrawal);
+        boolean isNew = decide(errand, withdrawal, withdrawal.refund());
         // The customer has the money whatever comes of this, and the state shows whether it is still to be done.
-        clerk.attempt(withdrawal.step("void", TransferKind.Withdrawal, holder)::send);
+        errand.attempt(withdrawal.step("void", TransferKind.Withdrawal, holder)::send);
         return isNew;
     }
 
-    private static boolean decide(Clerk clerk, Booking decision, String opposite) {
+    private static boolean decide(Errand errand, Withdrawal withdrawal, Booking decision) {
         try {
-            return clerk.carryOut(decision);
+            return errand.carryOut(decision);
         } catch (Refusal e) {
-            throw e.code.equals(RejectReason.ReferenceConflict.name())
-                    ? new Refusal(409, "AlreadyDecided", "this withdrawal has been " + opposite)
-                    : e;
+            Optional<Transfer> other = e.code.equals(RejectReason.ReferenceConflict.name())
+                    ? find(errand, decision.reference()).filter(withdrawal::isDecidedBy)
+                    : Optional.empty();
+            String state = other.map(end -> isWithdrawal(end) ? "approved" : "cancelled")
+                    .orElseThrow(() -> e);
+            throw new Refusal(409, "AlreadyDecided", "this withdrawal has been " + state);
         }
     }
 
     /** Returns the account that has the money, which is another if the server had another when it was held. */
-    private int park(Clerk clerk, Withdrawal withdrawal) {
+    private int park(Errand errand, Withdrawal withdrawal) {
         try {
-            clerk.carryOut(withdrawal.step("held", TransferKind.Deposit, holdingAccountId));
+            errand.carryOut(withdrawal.step("held", TransferKind.Deposit, holdingAccountId));
             return holdingAccountId;
         } catch (Refusal e) {
             if (!e.code.equals(RejectReason.ReferenceConflict.name())) {
                 throw e;
             }
-            return find(clerk, withdrawal.referenceOf("held"))
+            return find(errand, withdrawal.referenceOf("held"))
                     .filter(held -> held.kind() == TransferKind.Deposit
                             && held.assetId() == withdrawal.asset().id()
                             && held.amount() == withdrawal.atoms())
@@ -182,9 +187,9 @@ public record Withdrawals(int holdingAccountId) {
     }
 
     /** The block keeps held money from being traded, and shows that the account is no customer's that was named by a slip. */
-    private void requireHoldingAccount(Clerk clerk) {
+    private void requireHoldingAccount(Errand errand) {
         try {
-            if (clerk.query(client -> client.account(holdingAccountId)).blocked()) {
+            if (errand.query(client -> client.account(holdingAccountId)).blocked()) {
                 return;
             }
         } catch (QueryException e) {
@@ -205,16 +210,28 @@ public record Withdrawals(int holdingAccountId) {
 
     /** A customer may have chosen a deposit's reference, and it must not pass for a step of a withdrawal. */
     public static String requireNotReserved(String reference) {
-        if (OWN_REFERENCE.matcher(reference).matches()) {
-            throw new IllegalArgumentException("references of this form are kept for withdrawals that are held");
+        if (reference.startsWith(ReferenceText.HOLD)) {
+            throw reserved();
+        }
+        return requireNoLaterStep(reference);
+    }
+
+    /** A withdrawal by hand under a hold's first reference only begins a hold, which the API can finish. */
+    public static String requireNoLaterStep(String reference) {
+        if (LATER_STEP.matcher(reference).matches()) {
+            throw reserved();
         }
         return reference;
     }
 
-    public static Withdrawal named(Clerk clerk, String reference) {
-        return clerk.query(client -> debitOf(client, reference))
+    private static IllegalArgumentException reserved() {
+        return new IllegalArgumentException("references of this form are kept for withdrawals that are held");
+    }
+
+    public static Withdrawal named(Errand errand, String reference) {
+        return errand.query(client -> debitOf(client, reference))
                 .map(debit ->
-                        new Withdrawal(reference, debit.accountId(), clerk.asset(debit.assetId()), debit.amount()))
+                        new Withdrawal(reference, debit.accountId(), errand.asset(debit.assetId()), debit.amount()))
                 .orElseThrow(() -> Refusal.notFound("no withdrawal has been held under that reference"));
     }
 
@@ -239,7 +256,8 @@ public record Withdrawals(int holdingAccountId) {
     }
 
     public static State stateOf(QueryClient client, Withdrawal withdrawal) {
-        Optional<Transfer> decision = find(client, withdrawal.referenceOf("end"));
+        Optional<Transfer> decision =
+                find(client, withdrawal.referenceOf("end")).filter(withdrawal::isDecidedBy);
         if (decision.isEmpty()) {
             return find(client, withdrawal.referenceOf("held")).isPresent() ? State.HELD : State.HOLDING;
         }
@@ -257,8 +275,8 @@ public record Withdrawals(int holdingAccountId) {
         return transfer.kind() == TransferKind.Withdrawal && !Booking.isClosing(transfer);
     }
 
-    private static Optional<Transfer> find(Clerk clerk, String reference) {
-        return clerk.query(client -> find(client, reference));
+    private static Optional<Transfer> find(Errand errand, String reference) {
+        return errand.query(client -> find(client, reference));
     }
 
     private static Optional<Transfer> find(QueryClient client, String reference) {

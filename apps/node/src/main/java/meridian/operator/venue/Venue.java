@@ -32,6 +32,7 @@ import meridian.platform.NodeRole;
 import meridian.platform.net.ClusterTls;
 import meridian.platform.net.NettyNetwork;
 import meridian.platform.net.Network;
+import meridian.protocol.TimelineName;
 import meridian.protocol.sbe.BookView;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.RefusalReason;
@@ -57,7 +58,12 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
     }
 
     public OperatorClient operator() {
-        return inTurn(() -> OperatorClient.connect(session(), PATIENCE));
+        return operatorIn(TimelineName.NONE);
+    }
+
+    /** For requests with IDs that were read in that timeline, and may mean something else in another. */
+    public OperatorClient operatorIn(long timeline) {
+        return inTurn(() -> OperatorClient.connect(session().onlyIn(timeline), PATIENCE));
     }
 
     public TraderClient trader(Consumer<Response> listener) {
@@ -74,8 +80,12 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
 
     /** Logs in, makes one operator's request, and returns its sequence number. */
     public long request(Function<OperatorClient, CompletableFuture<Response.Done>> request) {
+        return requestIn(TimelineName.NONE, request);
+    }
+
+    public long requestIn(long timeline, Function<OperatorClient, CompletableFuture<Response.Done>> request) {
         return inTurn(() -> {
-            try (OperatorClient operator = OperatorClient.connect(session(), PATIENCE)) {
+            try (OperatorClient operator = OperatorClient.connect(session().onlyIn(timeline), PATIENCE)) {
                 return outcome(request.apply(operator)).sequence();
             }
         });

@@ -49,10 +49,10 @@ public final class LoadCommands {
                                 contents.rows().size());
                 return 0;
             }
-            Load load = new Load(venue().sessionId());
             long now = venue().presentSequence();
-            List<Load.Row> rows = venue().query(client -> load.withoutHeld(client.atLeast(now), contents.rows()));
-            try (OperatorClient operator = venue().operator()) {
+            Load load = new Load(venue().query(client -> client.atLeast(now).sessionTerms(venue().sessionId())));
+            List<Load.Row> rows = venue().query(client -> load.withoutRepeats(client.atLeast(now), contents.rows()));
+            try (OperatorClient operator = operator()) {
                 load.send(operator, rows);
             } catch (SessionException | OperatorException e) {
                 throw new OperatorException(
@@ -99,7 +99,7 @@ public final class LoadCommands {
 
         @Override
         Sheets.Contents read() {
-            return Sheets.transfers(file, Catalogue.of(venue()), Optional.ofNullable(mark));
+            return Sheets.transfers(file, relyingOn(Catalogue.of(venue())), Optional.ofNullable(mark));
         }
 
         @Override

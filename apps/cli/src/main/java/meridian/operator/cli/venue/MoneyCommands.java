@@ -13,6 +13,7 @@ import meridian.operator.OperatorException;
 import meridian.operator.cli.OperatorCommand;
 import meridian.operator.cli.Table;
 import meridian.operator.office.Booking;
+import meridian.operator.office.SpreadsheetCopies;
 import meridian.operator.office.Withdrawals;
 import meridian.operator.venue.Catalogue;
 import meridian.operator.venue.Venue;
@@ -46,9 +47,11 @@ public final class MoneyCommands {
         /** Even a true repeat fails, so that a script does not pay out a second time. */
         int book(TransferKind kind, int accountId, Asset asset, String amount) {
             Booking booking = new Booking(kind, accountId, asset, Decimals.parse(amount, asset.decimals()), reference);
-            if (kind == TransferKind.Withdrawal) {
+            Withdrawals.requireNoLaterStep(reference);
+            if (kind == TransferKind.Withdrawal || SpreadsheetCopies.mayExistOf(booking)) {
                 long now = venue().presentSequence();
-                venue().query(client -> Withdrawals.objectionTo(client.atLeast(now), booking))
+                venue().query(client -> Withdrawals.objectionTo(client.atLeast(now), booking)
+                                .or(() -> SpreadsheetCopies.objectionTo(client, booking, earlier -> false)))
                         .ifPresent(why -> {
                             throw new OperatorException(why);
                         });
@@ -81,7 +84,11 @@ public final class MoneyCommands {
         String symbol;
 
         int book(TransferKind kind) {
-            return book(kind, accountId, Catalogue.lookUp(venue(), listed -> listed.asset(symbol)), amount);
+            return book(
+                    kind,
+                    accountId,
+                    Catalogue.lookUp(venue(), listed -> relyingOn(listed).asset(symbol)),
+                    amount);
         }
     }
 
@@ -111,7 +118,8 @@ public final class MoneyCommands {
 
         @Override
         public Integer call() {
-            Asset asset = Catalogue.lookUp(venue(), listed -> listed.asset(Integer.toString(Catalogue.MARGIN_ASSET)));
+            Asset asset = Catalogue.lookUp(
+                    venue(), listed -> relyingOn(listed).asset(Integer.toString(Catalogue.MARGIN_ASSET)));
             return book(TransferKind.FundInsurance, 0, asset, amount);
         }
     }

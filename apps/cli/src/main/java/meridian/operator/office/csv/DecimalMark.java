@@ -40,10 +40,7 @@ public enum DecimalMark {
     }
 
     /** The one that the amounts show. It never guesses whether 1,500 is more than a thousand. */
-    static DecimalMark of(List<String> amounts, char separator) {
-        if (separator == ',' && amounts.stream().noneMatch(text -> text.contains(","))) {
-            return POINT;
-        }
+    static DecimalMark of(List<String> amounts) {
         long onlyPoint =
                 amounts.stream().filter(text -> POINT.aloneReads(text, COMMA)).count();
         long onlyComma =
@@ -60,7 +57,11 @@ public enum DecimalMark {
         return POINT;
     }
 
+    boolean reads(String text) {
+        return read(text).isPresent();
+    }
+
     private boolean aloneReads(String text, DecimalMark other) {
-        return read(text).isPresent() && other.read(text).isEmpty();
+        return reads(text) && !other.reads(text);
     }
 }

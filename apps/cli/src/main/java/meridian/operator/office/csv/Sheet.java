@@ -6,12 +6,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import meridian.operator.OperatorException;
 import meridian.platform.config.TextFile;
 import org.apache.commons.csv.CSVFormat;
@@ -30,14 +33,36 @@ public final class Sheet {
     private static final Pattern UNPRINTABLE = Pattern.compile("\\p{C}");
     private static final int MOST_QUOTED = 140;
 
-    /** One row below the header. Its methods throw {@code IllegalArgumentException} for a cell that is wrong. */
+    /** One row. Its methods throw {@code IllegalArgumentException} for a cell that is wrong. */
     final class Cells {
         private final long number;
         private final String[] values;
 
         private Cells(CSVRecord row) {
-            number = row.getRecordNumber();
-            values = row.values();
+            this(row.getRecordNumber(), row.values());
+        }
+
+        private Cells(long number, String[] values) {
+            this.number = number;
+            this.values = values;
+        }
+
+        /** The row as it would be if the separator after that column's cell were part of it. Empty if a required cell would then be missing. */
+        Optional<Cells> joinedAfter(String column) {
+            int index = columns.indexOf(column);
+            if (index + 1 >= values.length) {
+                return Optional.empty();
+            }
+            List<String> joined = new ArrayList<>(List.of(values));
+            joined.remove(index + 1);
+            joined.set(index, values[index] + separator + values[index + 1]);
+            return Optional.of(new Cells(number, joined.toArray(String[]::new)))
+                    .filter(row -> required.stream()
+                            .noneMatch(name -> strip(row.raw(name)).isEmpty()));
+        }
+
+        boolean isWhole(String column) {
+            return WHOLE_NUMBER.matcher(strip(raw(column))).matches();
         }
 
         /** As a spreadsheet shows it. */
@@ -61,7 +86,7 @@ public final class Sheet {
 
         int whole(String column) {
             String text = text(column);
-            if (!WHOLE_NUMBER.matcher(text).matches()) {
+            if (!isWhole(column)) {
                 throw new IllegalArgumentException("the " + column + " " + quote(text)
                         + " must be a whole number of up to 9 digits, without a point or separators");
             }
@@ -75,13 +100,16 @@ public final class Sheet {
 
     private final char separator;
     private final List<String> columns;
+    private final List<String> required;
     private final Set<String> known;
+    private final List<Cells> aboveHeader = new ArrayList<>();
     private final List<Cells> rows = new ArrayList<>();
     private final SortedMap<Long, String> faults = new TreeMap<>();
 
-    private Sheet(char separator, List<String> columns, Set<String> known) {
+    private Sheet(char separator, List<String> columns, List<String> required, Set<String> known) {
         this.separator = separator;
         this.columns = columns;
+        this.required = required;
         this.known = known;
     }
 
@@ -95,7 +123,7 @@ public final class Sheet {
             for (char separator : SEPARATORS) {
                 long header = headerRow(text, separator, required);
                 if (header > 0) {
-                    return parse(text, separator, header, known);
+                    return parse(text, separator, header, required, known);
                 }
             }
         } catch (IOException e) {
@@ -123,10 +151,14 @@ public final class Sheet {
         }
     }
 
-    private static Sheet parse(String text, char separator, long header, Set<String> known) throws IOException {
+    private static Sheet parse(String text, char separator, long header, List<String> required, Set<String> known)
+            throws IOException {
         try (CSVParser parser = CSVParser.parse(text, format(separator).get())) {
-            var records = parser.stream().skip(header - 1).iterator();
-            Sheet sheet = new Sheet(separator, namesIn(records.next()), known);
+            var records = parser.iterator();
+            List<CSVRecord> titles =
+                    Stream.generate(records::next).limit(header - 1).toList();
+            Sheet sheet = new Sheet(separator, namesIn(records.next()), required, known);
+            titles.forEach(title -> sheet.aboveHeader.add(sheet.new Cells(title)));
             for (String column : known) {
                 if (sheet.columns.indexOf(column) != sheet.columns.lastIndexOf(column)) {
                     throw new OperatorException("row " + header + " has the column " + column + " twice");
@@ -170,6 +202,14 @@ public final class Sheet {
         }
     }
 
+    /** A sheet that is sorted together with its header has rows above it, which must not be skipped as titles. */
+    void refuseAboveHeader(Predicate<Cells> isData) {
+        aboveHeader.stream()
+                .filter(isData)
+                .forEach(row -> faults.put(
+                        row.number(), "it stands above the header. Move it below, or delete it if it is a title"));
+    }
+
     /** A row for which the reader throws {@code IllegalArgumentException} or {@code OperatorException} becomes a fault. */
     void forEach(Consumer<Cells> reader) {
         for (Cells row : rows) {
@@ -185,8 +225,9 @@ public final class Sheet {
         return rows.stream().map(row -> strip(row.raw(name))).toList();
     }
 
-    char separator() {
-        return separator;
+    boolean ignoresColumnAfter(String column) {
+        int next = columns.indexOf(column) + 1;
+        return next < columns.size() && !known.contains(columns.get(next));
     }
 
     /** What is wrong with rows, by their numbers. */

@@ -8,6 +8,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import meridian.client.Decimals;
 import meridian.client.query.ReferenceData.Asset;
 import meridian.operator.office.Booking;
@@ -22,11 +24,19 @@ public final class Sheets {
     /** Its rows are fit to be sent only if the sheet has no faults. */
     public record Contents(Sheet sheet, List<Load.Row> rows) {}
 
+    /** What a formula that has failed shows, in any language, or a program writes for a value that it lacks. */
+    private static final Pattern NO_VALUE = Pattern.compile("(?i)#[^0-9]*|#[A-Z]+/0!|Err:[0-9]{3}|N/A|NaN|NULL|None|0");
+
+    private static final Pattern KIND = Pattern.compile("(?i)deposit|withdraw(al)?");
+    private static final Pattern HAS_DIGIT = Pattern.compile("[0-9]");
+    private static final Pattern ENDS_IN_CENTS = Pattern.compile(".*,[0-9]{1,2}");
+
     private Sheets() {}
 
     public static Contents accounts(Path file) {
         Sheet sheet =
                 Sheet.read(file, List.of("account"), Set.of("account", "clearing", "max_open_orders", "max_icebergs"));
+        sheet.refuseAboveHeader(row -> row.isWhole("account"));
         List<Load.Row> rows = new ArrayList<>();
         Map<Integer, Long> rowOfAccount = new HashMap<>();
         sheet.forEach(row -> {
@@ -45,22 +55,22 @@ public final class Sheets {
     public static Contents transfers(Path file, Catalogue catalogue, Optional<DecimalMark> givenMark) {
         List<String> columns = List.of("kind", "account", "amount", "asset", "reference");
         Sheet sheet = Sheet.read(file, columns, Set.copyOf(columns));
-        DecimalMark mark = givenMark.orElseGet(() -> DecimalMark.of(sheet.column("amount"), sheet.separator()));
+        sheet.refuseAboveHeader(Sheets::looksLikeATransfer);
+        List<String> amounts = sheet.column("amount");
+        DecimalMark mark = givenMark.orElseGet(() -> DecimalMark.of(amounts));
+        boolean hasPoints = mark == DecimalMark.POINT
+                && (givenMark.isPresent() || amounts.stream().anyMatch(text -> text.contains(".")));
         List<Load.Row> rows = new ArrayList<>();
         Map<String, Long> rowOfReference = new HashMap<>();
         Map<String, Asset> assets = new HashMap<>();
         sheet.forEach(row -> {
             Asset asset = assets.computeIfAbsent(row.text("asset"), catalogue::asset);
+            requireWholeAmount(sheet, row, hasPoints);
             long atoms = Decimals.parse(mark.plain(row.text("amount")), asset.decimals());
             if (atoms == 0) {
                 throw new IllegalArgumentException("the amount is 0");
             }
-            Booking booking = new Booking(
-                    kind(row.text("kind")),
-                    row.whole("account"),
-                    asset,
-                    atoms,
-                    Withdrawals.requireNotReserved(row.raw("reference")));
+            Booking booking = new Booking(kind(row.text("kind")), customerIn(row), asset, atoms, referenceIn(row));
             if (booking.reference().length() > Booking.LONGEST_REFERENCE) {
                 throw new IllegalArgumentException(
                         "the reference has over " + Booking.LONGEST_REFERENCE + " characters");
@@ -69,6 +79,51 @@ public final class Sheets {
             rows.add(new Load.Row(row.number(), booking));
         });
         return new Contents(sheet, rows);
+    }
+
+    /** Even one with a mistake in it. */
+    private static boolean looksLikeATransfer(Sheet.Cells row) {
+        return Stream.of(
+                                KIND.matcher(row.raw("kind").strip()).matches(),
+                                row.isWhole("account"),
+                                HAS_DIGIT.matcher(row.raw("amount")).find())
+                        .filter(sign -> sign)
+                        .count()
+                >= 2;
+    }
+
+    /** A comma that is typed without quotes cuts an amount in two. If the row leaves out a last column, it has no cell too many. */
+    private static void requireWholeAmount(Sheet sheet, Sheet.Cells row, boolean hasPoints) {
+        String joined =
+                row.joinedAfter("amount").map(other -> other.text("amount")).orElse("");
+        boolean mayHaveDecimalComma = !hasPoints
+                && DecimalMark.COMMA.reads(joined)
+                && (sheet.ignoresColumnAfter("amount")
+                        || ENDS_IN_CENTS.matcher(joined).matches());
+        if (mayHaveDecimalComma || DecimalMark.POINT.reads(joined)) {
+            throw new IllegalArgumentException(
+                    "the amount can be " + Sheet.quote(row.text("amount")) + " or, with the next cell, "
+                            + Sheet.quote(joined) + ". Write it with a decimal point and no comma, as in 2500.00");
+        }
+    }
+
+    /** A formula gives 0 for an empty cell. */
+    private static int customerIn(Sheet.Cells row) {
+        int accountId = row.whole("account");
+        if (accountId == 0) {
+            throw new IllegalArgumentException(
+                    "account 0 is the venue's fee balance, and no customer. Use 'meridian deposit' or 'withdraw' for that");
+        }
+        return accountId;
+    }
+
+    private static String referenceIn(Sheet.Cells row) {
+        String reference = row.raw("reference");
+        if (NO_VALUE.matcher(reference).matches()) {
+            throw new IllegalArgumentException("the reference " + Sheet.quote(reference)
+                    + " stands for a missing value, so the row would be paid again once it is mended");
+        }
+        return Withdrawals.requireNotReserved(reference);
     }
 
     private static TransferKind kind(String text) {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import meridian.client.Decimals;
 import meridian.client.query.ReferenceData.Asset;
-import meridian.operator.office.Clerk;
+import meridian.operator.office.Errand;
 import meridian.operator.office.Refusal;
 
 /**
@@ -19,7 +19,7 @@ import meridian.operator.office.Refusal;
  * @param name what its path names, such as an account
  * @param fields its body, or for a GET its query
  */
-record Call(Clerk clerk, String name, String idempotencyKey, JsonNode fields) {
+record Call(Errand errand, String name, String idempotencyKey, JsonNode fields) {
     static final ObjectMapper JSON = JsonMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)

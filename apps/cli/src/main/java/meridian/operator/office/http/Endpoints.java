@@ -15,9 +15,11 @@ import meridian.client.query.Transfer;
 import meridian.history.read.Execution;
 import meridian.operator.office.Booking;
 import meridian.operator.office.Corrections;
+import meridian.operator.office.FinalRefusals;
 import meridian.operator.office.Members;
 import meridian.operator.office.NewAccount;
 import meridian.operator.office.Refusal;
+import meridian.operator.office.SpreadsheetCopies;
 import meridian.operator.office.Withdrawals;
 import meridian.operator.office.Withdrawals.Withdrawal;
 import meridian.operator.venue.Catalogue;
@@ -68,12 +70,12 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                 call.whole("maxOpenOrders", 1, 1_000_000, NewAccount.USUAL_OPEN_ORDERS),
                 call.whole("maxIcebergs", 0, 20_000, NewAccount.USUAL_ICEBERGS));
         Members.Terms terms = terms(call);
-        return issued(members.openAccount(call.clerk(), call.idempotencyKey(), account, terms), terms);
+        return issued(members.openAccount(call.errand(), call.idempotencyKey(), account, terms), terms);
     }
 
     private Reply goOnAbove(Call call) {
         int highest = call.whole("highest", 0, NewAccount.HIGHEST_ID - 1);
-        members.goOnAbove(call.clerk(), highest);
+        members.goOnAbove(call.errand(), highest);
         return Reply.ok(Reply.object().put("highest", highest));
     }
 
@@ -81,7 +83,7 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
         int accountId = accountNamedBy(call);
         withdrawals.requireCustomer(accountId);
         Members.Terms terms = terms(call);
-        return issued(members.openKey(call.clerk(), call.idempotencyKey(), accountId, terms), terms);
+        return issued(members.openKey(call.errand(), call.idempotencyKey(), accountId, terms), terms);
     }
 
     private static Members.Terms terms(Call call) {
@@ -107,19 +109,19 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
     private static Reply keys(Call call) {
         int accountId = accountNamedBy(call);
         ObjectNode body = Reply.object();
-        body.set("keys", Members.toJson(call.clerk().query(client -> client.apiKeys(accountId))));
+        body.set("keys", Members.toJson(call.errand().query(client -> client.apiKeys(accountId))));
         return Reply.ok(body);
     }
 
     private static Reply revoke(Call call) {
         ApiKey key = ApiKey.parse(call.name());
-        Members.revoke(call.clerk(), key);
+        Members.revoke(call.errand(), key);
         return Reply.ok(Reply.object().put("key", key.toString()).put("revoked", true));
     }
 
     private static Reply account(Call call) {
         int accountId = accountNamedBy(call);
-        AccountStatement account = call.clerk().query(client -> client.account(accountId));
+        AccountStatement account = call.errand().query(client -> client.account(accountId));
         ObjectNode body = Reply.object()
                 .put("account", accountId)
                 .put("sequence", account.sequence())
@@ -127,7 +129,7 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                 .put("withdrawalsFrozen", account.withdrawalsFrozen());
         ArrayNode balances = body.putArray("balances");
         for (AccountStatement.Balance balance : account.balances()) {
-            Asset asset = call.clerk().asset(balance.assetId());
+            Asset asset = call.errand().asset(balance.assetId());
             balances.addObject()
                     .put("asset", asset.symbol())
                     .put("balance", Decimals.format(balance.balance(), asset.decimals()))
@@ -136,7 +138,7 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
         ArrayNode positions = body.putArray("positions");
         for (AccountStatement.Position position : account.positions()) {
             Instrument book =
-                    call.clerk().lookUp(listed -> listed.instrument(Integer.toString(position.instrumentId())));
+                    call.errand().lookUp(listed -> listed.instrument(Integer.toString(position.instrumentId())));
             positions
                     .addObject()
                     .put("instrument", book.symbol())
@@ -154,21 +156,22 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
 
     private Reply deposit(Call call) {
         int accountId = call.whole("account", 0, NewAccount.HIGHEST_ID) == 0 ? 0 : customerIn(call);
-        Asset asset = call.clerk().asset(call.text("asset"));
+        Asset asset = call.errand().asset(call.text("asset"));
         Booking deposit = new Booking(
                 TransferKind.Deposit,
                 accountId,
                 asset,
                 call.atomsOf(asset),
                 Withdrawals.requireNotReserved(call.idempotencyKey()));
+        SpreadsheetCopies.requireNone(call.errand(), deposit);
         return Reply.created(
-                call.clerk().carryOut(deposit), money(deposit.reference(), accountId, asset, deposit.atoms()));
+                call.errand().carryOut(deposit), money(deposit.reference(), accountId, asset, deposit.atoms()));
     }
 
     private static Reply reverse(Call call) {
-        Corrections.Reversal reversal = Corrections.reverse(call.clerk(), call.name());
+        Corrections.Reversal reversal = Corrections.reverse(call.errand(), call.name());
         Transfer deposit = reversal.deposit();
-        Asset asset = call.clerk().asset(deposit.assetId());
+        Asset asset = call.errand().asset(deposit.assetId());
         return Reply.ok(money(call.name(), deposit.accountId(), asset, deposit.amount())
                 .put("venueLoss", Decimals.format(reversal.lossAtoms(), asset.decimals()))
                 .put("repeated", !reversal.isNew()));
@@ -185,8 +188,8 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                         found.buyer().accountId() == accountId || found.seller().accountId() == accountId)
                 .orElseThrow(() -> Refusal.notFound("record " + sequence + " has no such execution between account "
                         + accountId + " and another. A settlement or a bust cannot be busted"));
-        boolean isNew = Corrections.bust(call.clerk(), trade);
-        Instrument book = call.clerk().lookUp(listed -> listed.instrument(Integer.toString(trade.instrumentId())));
+        boolean isNew = Corrections.bust(call.errand(), trade);
+        Instrument book = call.errand().lookUp(listed -> listed.instrument(Integer.toString(trade.instrumentId())));
         return Reply.ok(Reply.object()
                 .put("execution", Long.toString(trade.id()))
                 .put("instrument", book.symbol())
@@ -203,28 +206,31 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
             throw Refusal.invalid("a withdrawal's Idempotency-Key can have at most " + Withdrawals.LONGEST_REFERENCE
                     + " characters, and must be fit for a path");
         }
-        int accountId = customerIn(call);
-        Asset asset = call.clerk().asset(call.text("asset"));
-        Withdrawal withdrawal = new Withdrawal(call.idempotencyKey(), accountId, asset, call.atomsOf(asset));
-        return Reply.created(withdrawals.hold(call.clerk(), withdrawal), describe(call, withdrawal));
+        String reference = Withdrawals.requireNotReserved(call.idempotencyKey());
+        return FinalRefusals.ofHold(call.errand(), reference, () -> {
+            int accountId = customerIn(call);
+            Asset asset = call.errand().asset(call.text("asset"));
+            Withdrawal withdrawal = new Withdrawal(reference, accountId, asset, call.atomsOf(asset));
+            return Reply.created(withdrawals.hold(call.errand(), withdrawal), describe(call, withdrawal));
+        });
     }
 
     private static Reply withdrawal(Call call) {
-        return Reply.ok(describe(call, Withdrawals.named(call.clerk(), call.name())));
+        return Reply.ok(describe(call, Withdrawals.named(call.errand(), call.name())));
     }
 
     private Reply approve(Call call) {
-        Withdrawal withdrawal = Withdrawals.named(call.clerk(), call.name());
-        boolean isNew = withdrawals.approve(call.clerk(), withdrawal);
+        Withdrawal withdrawal = Withdrawals.named(call.errand(), call.name());
+        boolean isNew = withdrawals.approve(call.errand(), withdrawal);
         return Reply.ok(describe(call, withdrawal).put("repeated", !isNew));
     }
 
     private Reply cancel(Call call) {
-        Withdrawal withdrawal = Withdrawals.named(call.clerk(), call.name());
+        Withdrawal withdrawal = Withdrawals.named(call.errand(), call.name());
         if (!call.isTrue("unpaid")) {
-            Withdrawals.requireNoApprovalLost(call.clerk(), withdrawal);
+            Withdrawals.requireNoApprovalLost(call.errand(), withdrawal);
         }
-        boolean isNew = withdrawals.cancel(call.clerk(), withdrawal);
+        boolean isNew = withdrawals.cancel(call.errand(), withdrawal);
         return Reply.ok(describe(call, withdrawal).put("repeated", !isNew));
     }
 
@@ -238,7 +244,7 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
         return money(withdrawal.reference(), withdrawal.accountId(), withdrawal.asset(), withdrawal.atoms())
                 .put(
                         "state",
-                        call.clerk()
+                        call.errand()
                                 .query(client -> Withdrawals.stateOf(client, withdrawal))
                                 .label());
     }

@@ -37,7 +37,7 @@ record EventFeed(Optional<Database> database, long clusterId) {
                 + Duration.ofSeconds(call.whole("wait", 0, LONGEST_WAIT_SECONDS, 0))
                         .toNanos();
         // The query also checks the caller's password again.
-        long timeline = call.clerk().query(QueryClient::reference).timelines().present();
+        long timeline = call.errand().query(QueryClient::reference).timelines().present();
         try (Sql sql = connect()) {
             while (true) {
                 Events.Answer answer = look(sql, timeline, cursor, limit);
@@ -65,7 +65,7 @@ record EventFeed(Optional<Database> database, long clusterId) {
 
     /** Empty if the venue has made none that can be busted under those numbers. */
     Optional<Execution> execution(Call call, long sequence, long id) {
-        ReferenceData venue = call.clerk().query(QueryClient::reference);
+        ReferenceData venue = call.errand().query(QueryClient::reference);
         try (Sql sql = connect()) {
             HistoryReader history = readerOn(sql, venue.timelines().present());
             if (history.progress().sequence() < Math.min(sequence, venue.sequence())) {

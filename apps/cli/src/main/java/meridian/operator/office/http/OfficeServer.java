@@ -35,6 +35,7 @@ import meridian.history.sql.Database;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.office.Booking;
+import meridian.operator.office.Errand;
 import meridian.operator.office.Members;
 import meridian.operator.office.Refusal;
 import meridian.operator.office.Withdrawals;
@@ -115,9 +116,11 @@ public final class OfficeServer implements AutoCloseable {
         try {
             Supplier<Reply> work = route(request, body);
             Future.fromCompletionStage(CompletableFuture.supplyAsync(work, workers), vertx.getOrCreateContext())
-                    .onComplete(reply -> send(request, reply), failure -> send(request, explain(failure.getCause())));
+                    .onComplete(
+                            reply -> send(request, reply),
+                            failure -> send(request, Reply.of(explain(failure.getCause()))));
         } catch (RuntimeException e) {
-            send(request, explain(e));
+            send(request, Reply.of(explain(e)));
         }
     }
 
@@ -137,14 +140,23 @@ public final class OfficeServer implements AutoCloseable {
                 JsonNode fields = changes ? Call.parse(body) : fieldsOf(request.params());
                 String key = changes ? idempotencyKey(request) : "";
                 String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
-                return () -> staff.as(authorization, clerk -> {
-                    Call call = new Call(clerk, name, key, fields);
-                    call.allowOnly(route.fields());
-                    return route.answer().apply(call);
-                });
+                return () ->
+                        staff.as(authorization, clerk -> answer(route, new Call(new Errand(clerk), name, key, fields)));
             }
         }
         throw Refusal.notFound("there is no such method and path; see /openapi.yaml");
+    }
+
+    private static Reply answer(Route route, Call call) {
+        try {
+            call.allowOnly(route.fields());
+            return route.answer().apply(call);
+        } catch (RuntimeException e) {
+            Refusal refusal = explain(e);
+            throw refusal.saysNothingWasDone() && call.errand().mayHaveActed()
+                    ? Refusal.unavailable("it may have been carried out, and then: " + refusal.getMessage())
+                    : refusal;
+        }
     }
 
     private static JsonNode fieldsOf(MultiMap query) {
@@ -163,27 +175,27 @@ public final class OfficeServer implements AutoCloseable {
         return keys.get(0);
     }
 
-    private static Reply explain(Throwable failure) {
+    private static Refusal explain(Throwable failure) {
         if (failure instanceof Refusal refusal) {
-            return Reply.of(refusal);
+            return refusal;
         }
         if (failure instanceof IllegalArgumentException) {
-            return Reply.of(Refusal.invalid(failure.getMessage()));
+            return Refusal.invalid(failure.getMessage());
         }
         if (failure instanceof QueryException query
                 && query.refusal().equals(Optional.of(RefusalReason.UnknownAccount))) {
-            return Reply.of(Refusal.notFound("there is no such account"));
+            return Refusal.notFound("there is no such account");
         }
         if (failure instanceof RejectedExecutionException) {
-            return Reply.of(Refusal.unavailable("the server has " + MOST_REQUESTS + " requests under way"));
+            return Refusal.unavailable("the server has " + MOST_REQUESTS + " requests under way");
         }
         if (failure instanceof QueryException
                 || failure instanceof SessionException
                 || failure instanceof OperatorException) {
-            return Reply.of(Refusal.unavailable(failure.getMessage()));
+            return Refusal.unavailable(failure.getMessage());
         }
         LOG.error("a request has failed", failure);
-        return Reply.of(new Refusal(500, "InternalError", "the server's log has the cause"));
+        return new Refusal(500, "InternalError", "the server's log has the cause");
     }
 
     private static Future<Void> send(HttpServerRequest request, Reply reply) {

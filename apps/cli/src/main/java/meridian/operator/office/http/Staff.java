@@ -20,7 +20,11 @@ final class Staff implements AutoCloseable {
     private static final Pattern LOGIN = Pattern.compile("([1-9][0-9]{0,5}):([!-~]{1,10})");
 
     @SuppressWarnings("ArrayRecordComponent") // It is compared in constant time, and never by equals.
-    private record Known(byte[] password, Clerk clerk) {}
+    private record Known(byte[] password, Clerk clerk) {
+        boolean isOpenedBy(byte[] shown) {
+            return MessageDigest.isEqual(password, shown) && !clerk.isRefused();
+        }
+    }
 
     private final Cluster cluster;
     private final Map<Integer, Known> known = new ConcurrentHashMap<>();
@@ -54,13 +58,13 @@ final class Staff implements AutoCloseable {
         int sessionId = Integer.parseInt(login.group(1));
         byte[] password = login.group(2).getBytes(StandardCharsets.UTF_8);
         Known member = known.get(sessionId);
-        if (member != null && MessageDigest.isEqual(member.password(), password)) {
+        if (member != null && member.isOpenedBy(password)) {
             return member;
         }
         Known fresh = new Known(password, proven(sessionId, login.group(2)));
         synchronized (known) {
             member = known.get(sessionId);
-            if (member == null || !MessageDigest.isEqual(member.password(), password)) {
+            if (member == null || !member.isOpenedBy(password)) {
                 known.put(sessionId, fresh);
             } else {
                 fresh.clerk().close();

@@ -98,6 +98,67 @@ class SheetsTest {
     }
 
     @Test
+    void aRowAboveTheHeaderIsNoTitle() throws IOException {
+        String rows = "Deposits,January 2027,Bank\nRows,2\ndeposit,11,5,USD,wire-1\ndepsit,12,5,USD,\n";
+
+        assertThat(transfers(rows + HEADER, Optional.empty()).sheet().faults()).containsOnlyKeys(3L, 4L);
+        assertThat(Sheets.accounts(save("Customers\n21\n22\naccount")).sheet().faults())
+                .containsOnlyKeys(2L, 3L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "kind,account,asset,reference,amount,note\ndeposit,11,USD,wire-1,2,500.50",
+                "kind,account,asset,reference,amount,note\ndeposit,11,USD,wire-1,2500,5",
+                "kind,account,asset,reference,amount,note,by\ndeposit,11,USD,wire-1,1,200,000",
+                "kind,account,asset,amount,reference,note\ndeposit,11,USD,2,500.50,wire-1",
+                "kind,account,asset,amount,reference,note\ndeposit,11,USD,2500,50,wire-1"
+            })
+    void anAmountThatItsCommaHasCutInTwoIsNamed(String text) throws IOException {
+        assertThat(transfers(text, Optional.empty()).sheet().faults().get(2L)).contains("with the next cell");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "kind,account,asset,amount,reference\ndeposit,11,USD,2,500",
+                "kind,account,asset,amount,reference,note\ndeposit,11,USD,2,500,",
+                "kind,account,asset,amount,reference,note\ndeposit,11,USD,2,4711,rent",
+                "kind,account,asset,reference,amount,fee\ndeposit,11,USD,a,2,1\ndeposit,11,USD,b,2.50,1",
+                "kind;account;asset;reference;amount;fee\ndeposit;11;USD;a;2;500"
+            })
+    void aNumberBesideAWholeAmountIsOtherwiseLeftAlone(String text) throws IOException {
+        Sheets.Contents contents = transfers(text, Optional.empty());
+
+        assertThat(contents.sheet().faults()).isEmpty();
+        assertThat(firstAmount(contents)).isEqualTo(2_000_000L);
+    }
+
+    @Test
+    void commasBetweenCellsDoNotSayWhatAPointMeans() {
+        assertThatThrownBy(() -> transfers(HEADER + "deposit,11,1.500,USD,wire-1", Optional.empty()))
+                .hasMessageContaining("1.500 or 1500; give --decimal");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"#N/A", "#REF!", "#DIV/0!", "#NAME?", "#BEZUG!", "#NV", "######", "Err:502", "0", "null"})
+    void aMissingValueIsNoReference(String reference) throws IOException {
+        String rows = "deposit,11,5,USD," + reference + "\ndeposit,11,5,USD,#4711";
+
+        assertThat(transfers(HEADER + rows, Optional.empty()).sheet().faults()).containsOnlyKeys(2L);
+    }
+
+    @Test
+    void accountZeroIsNoCustomer() throws IOException {
+        assertThat(transfers(HEADER + "deposit,0,5,USD,wire-1", Optional.empty())
+                        .sheet()
+                        .faults()
+                        .get(2L))
+                .contains("no customer");
+    }
+
+    @Test
     void aFileThatCannotBeReadSaysWhy() {
         assertThatThrownBy(() -> transfers("deposit,11,5,USD,wire-1", Optional.empty()))
                 .hasMessageContaining("needs a header");
