@@ -278,6 +278,14 @@ public abstract class OperatorRequests {
                 .referenceText(fields.text()));
     }
 
+    /**
+     * Sends deposits, withdrawals and corrections that the venue refuses once this number has been closed, by a withdrawal of 0 under it. It
+     * needs cluster version 7.
+     */
+    public OperatorRequests unless(long closedNumber) {
+        return new ConditionalRequests(this, closedNumber);
+    }
+
     /** Undoes an execution, once. The venue cannot check its terms, so take every field from the two fills. */
     public CompletableFuture<Response.Done> bustTrade(Consumer<BustTradeEncoder> terms) {
         return call(buffer -> terms.accept(new BustTradeEncoder().wrapAndApplyHeader(buffer, 0, header())));

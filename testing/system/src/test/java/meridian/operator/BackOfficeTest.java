@@ -189,7 +189,7 @@ class BackOfficeTest {
         assertThat(List.of(late.status(), late.text("code"))).containsExactly(422, "AlreadyRefused");
         assertThat(second.get("/withdrawals/lea-out").status()).isEqualTo(404);
         Shell.Result reference = Shell.on(cluster.directory(), "reference lea-out");
-        assertThat(reference.output()).contains("a hold that was refused");
+        assertThat(reference.output()).contains("no transfer with the reference");
         assertThat(reference.status()).isEqualTo(1);
         assertThat(balance(account)).isEqualByComparingTo("20");
         assertThat(eventsSoFar())
@@ -261,7 +261,9 @@ class BackOfficeTest {
         Answer refused = first.post("/deposits/joy-in/reverse", "x", "");
         assertThat(refused.text("message")).contains("cost the venue 600000", "account 0");
         first.post("/deposits", "for-joy", money(0, "600000"));
-        Answer reversed = first.post("/deposits/joy-in/reverse", "x", "");
+        assertThat(second.post("/deposits/joy-in/reverse", "x", "").text("code"))
+                .isEqualTo("AlreadyRefused");
+        Answer reversed = first.post("/deposits/joy-in/reverse", "x", "{\"attempt\":2}");
         Answer again = second.post("/deposits/joy-in/reverse", "y", "");
 
         assertThat(List.of(reversed.text("repeated"), again.text("repeated"))).containsExactly("false", "true");
@@ -401,6 +403,54 @@ class BackOfficeTest {
         balance(account);
 
         assertThat(first.post("/withdrawals", "ola-out", coins).text("code")).isEqualTo("AlreadyRefused");
+    }
+
+    @Test
+    void soDoesAnyOtherChangeUntilANewAttempt() {
+        String deposit = money(88_000, "10");
+        assertThat(first.post("/deposits", "quin-in", deposit).text("code")).isEqualTo("UnknownAccount");
+        succeed("open-account 88000");
+        assertThat(second.post("/deposits", "quin-in", deposit).text("code")).isEqualTo("AlreadyRefused");
+        assertThat(second.post("/deposits", "quin-in", again(deposit)).status()).isEqualTo(201);
+
+        String hold = money(88_000, "15");
+        assertThat(first.post("/withdrawals", "quin-out", hold).status()).isEqualTo(422);
+        first.post("/deposits", "quin-more", deposit);
+        assertThat(first.post("/withdrawals", "quin-out", again(hold)).text("state"))
+                .isEqualTo("held");
+
+        succeed("freeze 88000");
+        balance(88_000);
+        assertThat(first.post("/withdrawals/quin-out/approve", "x", "").text("code"))
+                .isEqualTo("WithdrawalsFrozen");
+        succeed("freeze 88000 --release");
+        balance(88_000);
+        assertThat(first.post("/withdrawals/quin-out/approve", "x", "").text("code"))
+                .isEqualTo("AlreadyRefused");
+        assertThat(first.post("/withdrawals/quin-out/approve", "y", "").text("state"))
+                .isEqualTo("approved");
+    }
+
+    private static String again(String body) {
+        return body.replace("}", ",\"attempt\":2}");
+    }
+
+    @Test
+    void aCancelledHoldRepaysWhatItHasHiddenFromAReversal() {
+        int account = signUp("ray", "1000");
+        first.post("/deposits", "for-ray", money(0, "1000"));
+        first.post("/withdrawals", "ray-out", money(account, "1000"));
+        first.post("/deposits/ray-in/reverse", "x", "");
+
+        assertThat(first.post("/withdrawals/ray-out/approve", "x", "").text("code"))
+                .isEqualTo("LossUnpaid");
+        assertThat(first.post("/withdrawals/ray-out/cancel", "x", "").text("state"))
+                .isEqualTo("cancelled");
+
+        assertThat(balance(account)).isZero();
+        assertThat(first.post("/deposits/for-ray/reverse", "x", "").status()).isEqualTo(200);
+        List<JsonNode> events = eventsSoFar();
+        assertThat(sum(events, "to", account)).isEqualByComparingTo(sum(events, "from", account));
     }
 
     @Test

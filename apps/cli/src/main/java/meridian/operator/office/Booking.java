@@ -86,6 +86,9 @@ public record Booking(TransferKind kind, int accountId, Asset asset, long atoms,
                         "withdrawals are frozen, for this account or for all. See 'meridian freeze --help'" + tag;
                     case VenueShortfall ->
                         "the venue must first cover its losses. See docs/runbooks/negative-insurance-fund.md" + tag;
+                    case LossUnpaid ->
+                        "a deposit of this customer's has since been reversed at the venue's cost. Cancel the withdrawal, which repays that"
+                                + tag;
                     case UnknownAccount -> "there is no account " + accountId + tag;
                     default -> new RejectionText(money, money, money, money).of(rejection);
                 };

@@ -10,6 +10,7 @@ import meridian.history.read.Execution;
 import meridian.operator.venue.Catalogue;
 import meridian.protocol.ReferenceText;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.TransferKind;
 
 /** Takes back a deposit or an execution. The venue does each at most once, so both are safe to repeat. */
 public final class Corrections {
@@ -20,8 +21,8 @@ public final class Corrections {
 
     public static Reversal reverse(Errand errand, String reference) {
         long number = References.of(Withdrawals.requireNotReserved(reference));
-        boolean isNew = isYetToBeMade(errand, ReferenceText.ofReversal(number))
-                && isNew(errand, errand.attempt(operator -> operator.reverseDeposit(reference)));
+        boolean isNew = isYetToBeMade(errand, ReferenceText.ofReversal(number), TransferKind.Reversal)
+                && isNew(errand, errand.attemptToDecide(operator -> operator.reverseDeposit(reference)));
         return new Reversal(
                 transfer(errand, number),
                 transfer(errand, ReferenceText.ofReversal(number)).amount(),
@@ -30,10 +31,10 @@ public final class Corrections {
 
     /** Returns false if it had been busted before. */
     public static boolean bust(Errand errand, Execution trade) {
-        return isYetToBeMade(errand, ReferenceText.ofBust(trade.id()))
+        return isYetToBeMade(errand, ReferenceText.ofBust(trade.id()), TransferKind.Bust)
                 && isNew(
                         errand,
-                        errand.attempt(operator -> operator.bustTrade(terms -> terms.executionId(trade.id())
+                        errand.attemptToDecide(operator -> operator.bustTrade(terms -> terms.executionId(trade.id())
                                 .instrumentId((short) trade.instrumentId())
                                 .price(trade.price())
                                 .quantity(trade.quantity())
@@ -45,8 +46,10 @@ public final class Corrections {
     }
 
     /** A repeat must succeed even where a new correction could not, as after a loss or on a book that has since been delisted. */
-    private static boolean isYetToBeMade(Errand errand, long number) {
-        return errand.query(client -> client.transfer(number)).isEmpty();
+    private static boolean isYetToBeMade(Errand errand, long number, TransferKind kind) {
+        return errand.query(client -> client.transfer(number))
+                .filter(made -> made.kind() == kind)
+                .isEmpty();
     }
 
     private static Transfer transfer(Errand errand, long number) {
@@ -68,10 +71,10 @@ public final class Corrections {
         return switch (rejection.reason()) {
             case FeatureNotActive, UnknownRequest -> "corrections need cluster version 6 to be final";
             case OrdersOpen ->
-                "the venue would have to pay for an account that has open orders. Cancel them with 'meridian kill-switch', and repeat";
+                "the venue would have to pay for an account that has open orders. Cancel them with 'meridian kill-switch', and make a new attempt";
             case InsufficientFunds -> {
                 Asset asset = errand.asset((int) rejection.detail());
-                yield "it would cost the venue %s, and its fee balance is %s. Deposit the rest to account 0, and repeat"
+                yield "it would cost the venue %s, and its fee balance is %s. Deposit the rest to account 0, and make a new attempt"
                         .formatted(
                                 Catalogue.money(asset, rejection.actual()),
                                 Catalogue.money(asset, rejection.allowed()));

@@ -28,6 +28,7 @@ public final class Errand {
     private final Clerk clerk;
     private long timeline = TimelineName.NONE;
     private boolean mayHaveActed;
+    private long unless;
 
     public Errand(Clerk clerk) {
         this.clerk = clerk;
@@ -113,7 +114,26 @@ public final class Errand {
 
     /** Returns false if it had been carried out before, and throws a {@link Refusal} for any other rejection. */
     public boolean carryOut(Change change) {
-        Optional<Response.Rejected> rejection = attempt(change::send);
+        return isNew(change, attempt(change::send));
+    }
+
+    void decideUnless(long closedNumber) {
+        unless = closedNumber;
+    }
+
+    /** The same for the step that decides the request. The venue refuses it once another copy of the request has been refused. */
+    public boolean decide(Change change) {
+        return isNew(change, attemptToDecide(change::send));
+    }
+
+    Optional<Response.Rejected> attemptToDecide(Function<OperatorRequests, CompletableFuture<Response.Done>> request) {
+        Optional<Response.Rejected> rejection = attempt(operator -> request.apply(operator.unless(unless)));
+        boolean isBeforeVersionSeven =
+                rejection.isPresent() && rejection.get().reason() == RejectReason.FeatureNotActive;
+        return isBeforeVersionSeven ? attempt(request) : rejection;
+    }
+
+    private boolean isNew(Change change, Optional<Response.Rejected> rejection) {
         if (rejection.isPresent() && rejection.get().reason() != change.repeat()) {
             throw refusal(rejection.get(), change.explain(rejection.get(), number -> ""));
         }

@@ -18,6 +18,10 @@ public final class Explanations {
 
     /** Empty if the reason lies in the request itself. */
     public static Optional<String> common(RejectReason reason, int sessionId) {
+        if (reason == RejectReason.AlreadyRefused) {
+            return Optional.of(
+                    "this request has been refused before, for good. To try again, give it a higher 'attempt'");
+        }
         return reason == RejectReason.NotPermitted
                 ? Optional.of("session " + sessionId
                         + " is no operator's, or its roles do not allow this; see 'meridian set-roles " + sessionId

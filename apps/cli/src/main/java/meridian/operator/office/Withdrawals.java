@@ -1,13 +1,17 @@
 package meridian.operator.office;
 
+import static meridian.protocol.HoldStep.Kind.END;
+import static meridian.protocol.HoldStep.Kind.HELD;
+import static meridian.protocol.HoldStep.Kind.VOID;
+
 import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import meridian.client.query.QueryClient;
 import meridian.client.query.QueryException;
 import meridian.client.query.ReferenceData.Asset;
 import meridian.client.query.Transfer;
 import meridian.operator.venue.Catalogue;
+import meridian.protocol.HoldStep;
 import meridian.protocol.ReferenceText;
 import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.RejectReason;
@@ -20,8 +24,6 @@ import meridian.protocol.sbe.TransferKind;
  */
 public record Withdrawals(int holdingAccountId) {
     public static final int LONGEST_REFERENCE = 100;
-
-    private static final Pattern LATER_STEP = Pattern.compile("(held|end|void):[0-9]{6}:.*");
 
     public enum State {
         /** The money has left the customer's account, and has yet to reach the holding account. */
@@ -42,9 +44,8 @@ public record Withdrawals(int holdingAccountId) {
             return new Booking(TransferKind.Withdrawal, accountId, asset, atoms, ReferenceText.HOLD + reference);
         }
 
-        /** With the account, or two customers' like references would look like one retyped at the holding account. */
-        private String referenceOf(String step) {
-            return "%s:%06d:%s".formatted(step, accountId, reference);
+        private String referenceOf(HoldStep.Kind step) {
+            return new HoldStep(step, accountId, reference).text();
         }
 
         private Booking unheld() {
@@ -52,17 +53,17 @@ public record Withdrawals(int holdingAccountId) {
         }
 
         private Booking refund() {
-            return step("end", TransferKind.Deposit, accountId);
+            return step(END, TransferKind.Deposit, accountId);
         }
 
         private boolean isDecidedBy(Transfer end) {
             return refund().hasContentsOf(end)
                     || (end.accountId() != accountId
-                            && step("end", TransferKind.Withdrawal, end.accountId())
+                            && step(END, TransferKind.Withdrawal, end.accountId())
                                     .hasContentsOf(end));
         }
 
-        private Booking step(String step, TransferKind kind, int movedAccountId) {
+        private Booking step(HoldStep.Kind step, TransferKind kind, int movedAccountId) {
             return new Booking(kind, movedAccountId, asset, atoms, referenceOf(step));
         }
     }
@@ -87,7 +88,7 @@ public record Withdrawals(int holdingAccountId) {
 
     private static boolean debitUnlessClosed(Errand errand, Booking debit) {
         try {
-            return errand.carryOut(debit);
+            return errand.decide(debit);
         } catch (Refusal e) {
             boolean isClosed = e.code.equals(RejectReason.ReferenceConflict.name())
                     && find(errand, debit.reference())
@@ -120,7 +121,7 @@ public record Withdrawals(int holdingAccountId) {
     public boolean approve(Errand errand, Withdrawal withdrawal) {
         int holder = park(errand, withdrawal);
         requireNotPaid(errand, withdrawal);
-        if (find(errand, withdrawal.referenceOf("end")).isEmpty()
+        if (find(errand, withdrawal.referenceOf(END)).isEmpty()
                 && errand.query(client -> client.account(withdrawal.accountId()))
                         .withdrawalsFrozen()) {
             throw new Refusal(
@@ -128,7 +129,7 @@ public record Withdrawals(int holdingAccountId) {
                     RejectReason.WithdrawalsFrozen.name(),
                     "withdrawals are frozen, for account " + withdrawal.accountId() + " or for all");
         }
-        return decide(errand, withdrawal, withdrawal.step("end", TransferKind.Withdrawal, holder));
+        return decide(errand, withdrawal, withdrawal.step(END, TransferKind.Withdrawal, holder));
     }
 
     /** Only the caller's own records can tell whether lost ones had its approval, after which a cancel would pay it a second time. */
@@ -137,7 +138,7 @@ public record Withdrawals(int holdingAccountId) {
                 .map(Transfer::sequence)
                 .orElse(0L);
         if (errand.losses().stream().anyMatch(loss -> loss.firstSequence() > heldAt)
-                && find(errand, withdrawal.referenceOf("end")).isEmpty()) {
+                && find(errand, withdrawal.referenceOf(END)).isEmpty()) {
             throw new Refusal(
                     410,
                     "HistoryLost",
@@ -151,13 +152,13 @@ public record Withdrawals(int holdingAccountId) {
         int holder = park(errand, withdrawal);
         boolean isNew = decide(errand, withdrawal, withdrawal.refund());
         // The customer has the money whatever comes of this, and the state shows whether it is still to be done.
-        errand.attempt(withdrawal.step("void", TransferKind.Withdrawal, holder)::send);
+        errand.attempt(withdrawal.step(VOID, TransferKind.Withdrawal, holder)::send);
         return isNew;
     }
 
     private static boolean decide(Errand errand, Withdrawal withdrawal, Booking decision) {
         try {
-            return errand.carryOut(decision);
+            return errand.decide(decision);
         } catch (Refusal e) {
             Optional<Transfer> other = e.code.equals(RejectReason.ReferenceConflict.name())
                     ? find(errand, decision.reference()).filter(withdrawal::isDecidedBy)
@@ -171,13 +172,13 @@ public record Withdrawals(int holdingAccountId) {
     /** Returns the account that has the money, which is another if the server had another when it was held. */
     private int park(Errand errand, Withdrawal withdrawal) {
         try {
-            errand.carryOut(withdrawal.step("held", TransferKind.Deposit, holdingAccountId));
+            errand.carryOut(withdrawal.step(HELD, TransferKind.Deposit, holdingAccountId));
             return holdingAccountId;
         } catch (Refusal e) {
             if (!e.code.equals(RejectReason.ReferenceConflict.name())) {
                 throw e;
             }
-            return find(errand, withdrawal.referenceOf("held"))
+            return find(errand, withdrawal.referenceOf(HELD))
                     .filter(held -> held.kind() == TransferKind.Deposit
                             && held.assetId() == withdrawal.asset().id()
                             && held.amount() == withdrawal.atoms())
@@ -218,7 +219,7 @@ public record Withdrawals(int holdingAccountId) {
 
     /** A withdrawal by hand under a hold's first reference only begins a hold, which the API can finish. */
     public static String requireNoLaterStep(String reference) {
-        if (LATER_STEP.matcher(reference).matches()) {
+        if (HoldStep.parse(reference).isPresent()) {
             throw reserved();
         }
         return reference;
@@ -256,15 +257,14 @@ public record Withdrawals(int holdingAccountId) {
     }
 
     public static State stateOf(QueryClient client, Withdrawal withdrawal) {
-        Optional<Transfer> decision =
-                find(client, withdrawal.referenceOf("end")).filter(withdrawal::isDecidedBy);
+        Optional<Transfer> decision = find(client, withdrawal.referenceOf(END)).filter(withdrawal::isDecidedBy);
         if (decision.isEmpty()) {
-            return find(client, withdrawal.referenceOf("held")).isPresent() ? State.HELD : State.HOLDING;
+            return find(client, withdrawal.referenceOf(HELD)).isPresent() ? State.HELD : State.HOLDING;
         }
         if (isWithdrawal(decision.get())) {
             return State.APPROVED;
         }
-        return find(client, withdrawal.referenceOf("void")).isPresent() ? State.CANCELLED : State.CANCELLING;
+        return find(client, withdrawal.referenceOf(VOID)).isPresent() ? State.CANCELLED : State.CANCELLING;
     }
 
     private static Optional<Transfer> debitOf(QueryClient client, String reference) {

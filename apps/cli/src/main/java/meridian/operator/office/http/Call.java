@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import meridian.client.Decimals;
 import meridian.client.query.ReferenceData.Asset;
@@ -25,6 +27,7 @@ record Call(Errand errand, String name, String idempotencyKey, JsonNode fields) 
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .build();
 
+    private static final int MOST_ATTEMPTS = 1_000_000_000;
     private static final Pattern WHOLE = Pattern.compile("[0-9]{1,10}");
     private static final Pattern AMOUNT = Pattern.compile("[0-9]{1,20}(\\.[0-9]{1,20})?");
 
@@ -47,6 +50,15 @@ record Call(Errand errand, String name, String idempotencyKey, JsonNode fields) 
                 throw Refusal.invalid("there is no field '" + field + "' here; there are " + names);
             }
         });
+    }
+
+    /** The same for every copy of this request, in whatever order it has its fields. It must never change, or a refusal would be forgotten. */
+    String identity() {
+        SortedMap<String, String> body = new TreeMap<>();
+        fields.properties()
+                .forEach(field -> body.put(field.getKey(), field.getValue().asText()));
+        body.put("attempt", Integer.toString(whole("attempt", 1, MOST_ATTEMPTS, 1)));
+        return String.join("\t", name, idempotencyKey, body.toString());
     }
 
     String text(String field) {

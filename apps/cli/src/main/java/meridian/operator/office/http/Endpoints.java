@@ -29,7 +29,7 @@ import meridian.protocol.sbe.TransferKind;
 record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
     private static final int USUAL_RATE = 1_000;
     private static final int HIGHEST_RATE = 1_000_000_000;
-    private static final List<String> MONEY = List.of("account", "asset", "amount");
+    private static final List<String> MONEY = List.of("account", "asset", "amount", "attempt");
 
     record Route(String method, String path, Pattern pattern, List<String> fields, Function<Call, Reply> answer) {
         Route(String method, String path, List<String> fields, Function<Call, Reply> answer) {
@@ -53,14 +53,35 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                         this::openKey),
                 new Route("GET", "/v1/accounts/{account}/keys", List.of(), Endpoints::keys),
                 new Route("DELETE", "/v1/keys/{key}", List.of(), Endpoints::revoke),
-                new Route("POST", "/v1/deposits", MONEY, this::deposit),
-                new Route("POST", "/v1/deposits/{reference}/reverse", List.of(), Endpoints::reverse),
-                new Route("POST", "/v1/executions/{execution}/bust", List.of("sequence", "account"), this::bust),
+                new Route("POST", "/v1/deposits", MONEY, finalised("deposit", this::deposit)),
+                new Route(
+                        "POST",
+                        "/v1/deposits/{reference}/reverse",
+                        List.of("attempt"),
+                        finalised("reverse", Endpoints::reverse)),
+                new Route(
+                        "POST",
+                        "/v1/executions/{execution}/bust",
+                        List.of("sequence", "account", "attempt"),
+                        finalised("bust", this::bust)),
                 new Route("POST", "/v1/withdrawals", MONEY, this::hold),
                 new Route("GET", "/v1/withdrawals/{reference}", List.of(), Endpoints::withdrawal),
-                new Route("POST", "/v1/withdrawals/{reference}/approve", List.of(), this::approve),
-                new Route("POST", "/v1/withdrawals/{reference}/cancel", List.of("unpaid"), this::cancel),
+                new Route(
+                        "POST",
+                        "/v1/withdrawals/{reference}/approve",
+                        List.of("attempt"),
+                        finalised("approve", this::approve)),
+                new Route(
+                        "POST",
+                        "/v1/withdrawals/{reference}/cancel",
+                        List.of("unpaid", "attempt"),
+                        finalised("cancel", this::cancel)),
                 new Route("GET", "/v1/events", List.of("after", "limit", "wait"), feed::read));
+    }
+
+    private static Function<Call, Reply> finalised(String kind, Function<Call, Reply> change) {
+        return call -> FinalRefusals.of(
+                call.errand(), kind + " " + call.identity(), Optional.empty(), () -> change.apply(call));
     }
 
     private Reply openAccount(Call call) {
@@ -165,7 +186,7 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                 Withdrawals.requireNotReserved(call.idempotencyKey()));
         SpreadsheetCopies.requireNone(call.errand(), deposit);
         return Reply.created(
-                call.errand().carryOut(deposit), money(deposit.reference(), accountId, asset, deposit.atoms()));
+                call.errand().decide(deposit), money(deposit.reference(), accountId, asset, deposit.atoms()));
     }
 
     private static Reply reverse(Call call) {
@@ -207,7 +228,7 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                     + " characters, and must be fit for a path");
         }
         String reference = Withdrawals.requireNotReserved(call.idempotencyKey());
-        return FinalRefusals.ofHold(call.errand(), reference, () -> {
+        return FinalRefusals.of(call.errand(), "hold " + call.identity(), Optional.of(reference), () -> {
             int accountId = customerIn(call);
             Asset asset = call.errand().asset(call.text("asset"));
             Withdrawal withdrawal = new Withdrawal(reference, accountId, asset, call.atomsOf(asset));

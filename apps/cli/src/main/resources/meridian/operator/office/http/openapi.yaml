@@ -150,6 +150,7 @@ paths:
       parameters:
         - { name: reference, in: path, required: true, description: "The deposit's.", schema: { type: string } }
         - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody: { $ref: "#/components/requestBodies/Attempt" }
       responses:
         "200":
           description: It is reversed.
@@ -185,6 +186,7 @@ paths:
               properties:
                 sequence: { type: integer, format: int64, minimum: 1 }
                 account: { type: integer, minimum: 1, maximum: 999999 }
+                attempt: { $ref: "#/components/schemas/Attempt" }
       responses:
         "200":
           description: It is busted. The stream has the opposite fills, and what the venue has paid for each side.
@@ -206,7 +208,7 @@ paths:
     post:
       operationId: holdWithdrawal
       summary: Take money out of an account, and hold it until it is approved or cancelled. It needs the role custody.
-      description: The Idempotency-Key is the withdrawal's reference, and can have at most 100 characters. A refusal with 422 uses it up.
+      description: The Idempotency-Key is the withdrawal's reference, and can have at most 100 characters.
       parameters:
         - $ref: "#/components/parameters/IdempotencyKey"
       requestBody: { $ref: "#/components/requestBodies/Money" }
@@ -230,6 +232,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Reference"
         - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody: { $ref: "#/components/requestBodies/Attempt" }
       responses:
         "200": { $ref: "#/components/responses/Transfer" }
         default: { $ref: "#/components/responses/Refusal" }
@@ -245,6 +248,7 @@ paths:
               additionalProperties: false
               properties:
                 unpaid: { type: boolean, description: "Your own records say that it was never paid out. Without this, a withdrawal that was held before records were lost gets 410." }
+                attempt: { $ref: "#/components/schemas/Attempt" }
       parameters:
         - $ref: "#/components/parameters/Reference"
         - $ref: "#/components/parameters/IdempotencyKey"
@@ -311,6 +315,15 @@ components:
               account: { type: integer, minimum: 0, maximum: 999999, description: "Only a deposit can name 0." }
               asset: { type: string, example: USD }
               amount: { $ref: "#/components/schemas/Decimal" }
+              attempt: { $ref: "#/components/schemas/Attempt" }
+    Attempt:
+      content:
+        application/json:
+          schema:
+            type: object
+            additionalProperties: false
+            properties:
+              attempt: { $ref: "#/components/schemas/Attempt" }
   responses:
     IssuedKey:
       description: The status is 201 if it is new, and 200 for a repeat. A revoked key has no secret and no password.
@@ -345,6 +358,7 @@ components:
               code: { type: string, example: InsufficientFunds }
               message: { type: string }
   schemas:
+    Attempt: { type: integer, minimum: 1, maximum: 1000000000, default: 1, description: "A request that got 422 stays refused. Raise this to try it again under the same key." }
     Decimal: { type: string, pattern: '^-?[0-9]+(\.[0-9]+)?$', example: "2500.50" }
     Rights: { type: string, enum: [read, trade], default: read }
     OrdersPerSecond: { type: integer, minimum: 0, maximum: 1000000000, default: 1000, description: "0 is no limit." }
