@@ -54,6 +54,11 @@ final class Cluster implements AutoCloseable {
         return new Cluster(directory, sequencers, sequencers);
     }
 
+    /** For a scene that names the leader, and never silences it. A pause of the machine then does not move the lead. */
+    static Cluster withSteadyLeader(Path directory, int sequencers) throws IOException {
+        return new Cluster(directory, sequencers, sequencers, Map.of(Setting.ELECTION_TIMEOUT_MS, 10_000L));
+    }
+
     /** The caller starts them. */
     static Cluster withTwoRelays(Path directory) throws IOException {
         return new Cluster(directory, 3, 3, 2, Map.of());

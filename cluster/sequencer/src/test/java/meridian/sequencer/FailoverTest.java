@@ -50,7 +50,7 @@ class FailoverTest {
 
     @Test
     void theLeadCanBeHandedToANamedMember() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             cluster.traders().forEach(Trader::keepSending);
             cluster.awaitProgress();
             String successor = cluster.followers().get(1);
@@ -67,7 +67,7 @@ class FailoverTest {
 
     @Test
     void aLeaderThatMostSubmittersCannotReachHandsOver() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             String unreachable = cluster.leader();
             try (LiveNode gateway = cluster.gatewayCutOffFrom(unreachable)) {
                 List<Trader> stranded = List.of(new Trader(gateway, 3), new Trader(gateway, 4), new Trader(gateway, 5));
@@ -85,7 +85,7 @@ class FailoverTest {
     /** It hears this submitter's first words, and two others all the time. */
     @Test
     void aLeaderThatOneSubmittersBatchesDoNotReachHandsOver() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             NodeConfig leader = cluster.file().node(cluster.leader()).orElseThrow();
             try (SlowProxy narrow = new SlowProxy(leader.serviceAddress());
                     LiveNode gateway = LiveNode.embedded(behind(narrow, leader, cluster.file()), "gateway-2")) {
@@ -111,7 +111,7 @@ class FailoverTest {
 
     @Test
     void aLeaderThatNoDeskReachesHandsOverHoweverManyOthersDo() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3);
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3);
                 LiveNode frontEnd = cluster.cutOff("orders-1", List.of(cluster.leader()))) {
             Trader desk = new Trader(frontEnd, 3);
 
@@ -123,7 +123,7 @@ class FailoverTest {
 
     @Test
     void aSubmitterThatReachesOneSequencerDoesNotPullTheLeadFromMore() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             String leader = cluster.leader();
             List<String> followers = cluster.followers();
             try (LiveNode most = cluster.cutOff("orders-1", followers.subList(0, 1));
@@ -145,7 +145,7 @@ class FailoverTest {
 
     @Test
     void aMisledMajorityMovesVenueTimeOnlyAtAnOperatorsWord() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             String leader = cluster.leader();
             for (String member : cluster.names()) {
                 cluster.post(member, "/fault/clock", Map.of("offset_s", "3600"));
@@ -184,7 +184,7 @@ class FailoverTest {
 
     @Test
     void aLeaderWhoseClockIsAnHourAheadDoesNotDragVenueTime() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             String leader = cluster.leader();
             cluster.post(leader, "/fault/clock", Map.of("offset_s", "3600"));
             cluster.await("it to be outvoted", () -> cluster.gauge(leader, "clock_error_ms") > 3_500_000);
@@ -202,7 +202,7 @@ class FailoverTest {
 
     @Test
     void aCorruptedLeaderStepsAsideAndRebuilds() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             cluster.traders().forEach(Trader::keepSending);
             cluster.awaitProgress();
             String corrupted = cluster.leader();

@@ -49,7 +49,7 @@ class MemberChangeTest {
 
     @Test
     void membersLeaveOneAtATimeAndTheLeaderLast() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 5)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 5)) {
             cluster.traders().forEach(Trader::keepSendingFew);
             List<String> staying = cluster.followers().subList(0, 3);
             List<String> all = cluster.names();

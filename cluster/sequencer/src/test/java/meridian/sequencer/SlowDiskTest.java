@@ -40,7 +40,7 @@ class SlowDiskTest {
 
     @Test
     void aNewLeaderAddsNothingToWhatAStalledFollowerHasYetToWrite() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             String slow = stallAFollower(cluster);
             awaitEntries(cluster, WINDOW_ENTRIES + 100);
             String successor = cluster.followers().stream()
@@ -58,7 +58,7 @@ class SlowDiskTest {
 
     @Test
     void aFollowerWhoseDiskIsStuckIsNotReady() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             String slow = cluster.followers().get(0);
 
             cluster.stall(slow, 180_000);
