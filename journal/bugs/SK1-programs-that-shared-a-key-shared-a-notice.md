@@ -1,6 +1,6 @@
 # SK1: Programs that shared a key shared one notice of lost history
 
-Status: partly fixed. Programs that share a key and an address need a name.
+Status: partly fixed. A program that shares a key and an address, and sends no order while the books are closed, needs a name.
 
 Found by: a second look at the known issues, at 908eb3d2.
 
@@ -16,9 +16,12 @@ The notice belonged to the key.
 
 It belongs to each program, as far as a server can tell them apart: by address, by the header `X-Program`, and by each connection for orders that lived through the loss.
 
+After a loss no book takes orders until an operator opens it. In that time every order gets the notice, and none uses it up. That reaches every program that tries to trade meanwhile, at any server, and refuses nothing that could have executed.
+The server's listings can be a second old, so it brings them up to date before it decides that the books are still closed.
+
 ## Still open
 
-Two stock programs at one address, with one key and no name, share the notice over REST. Their requests are the same bytes, and only their connections differ. Telling each connection once would never let in a client that connects for each request, and would tell a program with a pool of connections again whenever it opens one. They can name themselves, or watch `retExtInfo`.
+Two stock programs at one address, with one key and no name, share the notice over REST once the books are open. Their requests are the same bytes, and only their connections differ. Telling each connection once would never let in a client that connects for each request, and would tell a program with a pool of connections again whenever it opens one. They can name themselves, or watch `retExtInfo`.
 
 ## An attempt with old connections
 
@@ -37,8 +40,8 @@ The patch was not kept, since it wrongs programs that follow the manual for the 
 
 ## Test
 
-`eachProgramThatSharesAKeyIsTold` in `testing/ccxt/loss.test.js`.
+`eachProgramThatSharesAKeyIsTold` and `soIsEachThatTriesToTradeBeforeTheBooksOpen` in `testing/ccxt/loss.test.js`. `LossNoticeTest.aProgramThatRestedUntilAnotherHadBeenToldIsToldToo` is expected to fail.
 
 ## Cost
 
-A program whose address changes is told again, up to 64 times.
+A program whose address changes is told again, up to 64 times. One that was told while the books were closed is told once more afterwards.

@@ -1,6 +1,6 @@
 # WQ1: The web API stayed down after all sequencers had restarted
 
-Status: partly fixed. The web server recovers, but the port for queries still keeps its connections across a new timeline, against promise 86.
+Status: fixed.
 
 Found by: the last check of the promises ([1440](../1440-checking-0-6-0-under-faults.md)), in its counts. No check of the outsider judges it.
 
@@ -17,8 +17,8 @@ The web server's shared connection went on naming the timeline of its login, and
 
 A shared connection logs in again when it is asked about another timeline than its own, at most twice a second.
 
-The port should also drop its clients by itself. That has not been tried.
+The port now drops its clients by itself too. A risk replica has no output, but its empty batches name their timeline, and one goes before every answer. So no answer of a later timeline reaches an older connection.
 
 ## Test
 
-`SharedQueriesTest`. No test expects the port to drop its clients.
+`SharedQueriesTest`.

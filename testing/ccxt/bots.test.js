@@ -67,6 +67,20 @@ async function eachOrderOfABatchHasItsOwnOutcomeAndAReplayRepeatsNone() {
   await eventually(async () => assert.deepEqual(await prices(), []));
 }
 
+async function aResentBatchCallsNoAcceptedOrderRejected() {
+  const trader = await newTrader(178);
+  const bid = (clientOrderId, price, type = 'limit') => ({ symbol: PERPETUAL, type, side: 'buy', amount: 0.01, price, params: { clientOrderId } });
+  const send = (...bids) => patiently(() => trader.createOrders(bids));
+  const batch = [bid('rests', 59_000), bid('fills', 60_100), bid('takes', undefined, 'market'), bid('wrong', 1), bid('rests', 59_000)];
+  const outcomes = (orders) => orders.map(({ id, status, clientOrderId }) => `${clientOrderId} ${status === 'rejected' ? status : id}`).sort();
+
+  const first = outcomes(await send(...batch));
+
+  assert.deepEqual(first.filter((outcome) => outcome.endsWith('rejected')), ['rests rejected', 'wrong rejected']);
+  assert.deepEqual(outcomes(await send(...batch)), first);
+  assert.deepEqual((await send(bid('rests', 58_000))).map(({ info }) => Number(info.code)), [110072]);
+}
+
 async function fundingAndClosedProfitAreThoseOfTheLedger() {
   const [alice, bob] = [await newTrader(173), await newTrader(174)];
   const symbol = await newPerpetual('FUND', '--funding-interval-s 1 --impact-notional 100 --maker-fee-bps 0 --taker-fee-bps 0', alice, bob);
@@ -133,6 +147,7 @@ await play(
   candlesOfTheMarkNeedNoTrade,
   aBotLearnsItsLimitsFeesAndBalances,
   eachOrderOfABatchHasItsOwnOutcomeAndAReplayRepeatsNone,
+  aResentBatchCallsNoAcceptedOrderRejected,
   fundingAndClosedProfitAreThoseOfTheLedger,
   streamedCandlesAreThoseThatCanBeFetched,
 );

@@ -1,27 +1,11 @@
 // Where Bybit's API says what happens, a program that relies on it is not surprised.
 import assert from 'node:assert/strict';
-import { once } from 'node:events';
-import WebSocket from 'ws';
-import { admittedSocket, authArgs, newSpot, newTrader, place, play } from './scenes.js';
-import { eventually, meridian, patiently, url } from './venue.js';
+import { admittedSocket, authArgs, listen, newSpot, newTrader, place, play } from './scenes.js';
+import { eventually, meridian, patiently } from './venue.js';
 
 const [SPOT, PERPETUAL] = ['BTC/USD', 'BTC/USD:USD'];
 const ids = (list) => list.map(({ id }) => id);
 const trader = await newTrader(651);
-
-/** @param {string} path @returns a WebSocket with all that it has been sent */
-async function listen(path) {
-  const socket = new WebSocket(`${url.replace('http', 'ws')}/v5/${path}`);
-  const messages = [];
-  socket.on('message', (text) => messages.push(JSON.parse(text)));
-  await once(socket, 'open');
-  async function ask(op, ...args) {
-    const id = `${messages.length}`;
-    socket.send(JSON.stringify({ op, args, req_id: id }));
-    return eventually(() => messages.find((message) => message.req_id === id) ?? assert.fail(`no answer to ${op}`));
-  }
-  return { ask, of: (topic) => messages.filter((message) => message.topic === topic) };
-}
 
 async function listenToAccount(client, ...topics) {
   const stream = await listen('private');
@@ -67,6 +51,24 @@ async function aPerpetualMayBeNamedAfterItsPair() {
   await eventually(async () => assert.ok((await trader.loadMarkets(true))['TUSD/USD:USD']));
   assert.equal(trader.markets['AVAX/USD:USD']?.id, 'AVAXUSD-PERP');
   assert.equal((await eventually(() => trader.publicGetV5MarketOrderbook({ category: 'linear', symbol: 'AVAXUSD' }))).result.s, 'AVAXUSD-PERP');
+}
+
+/** Connections beyond an address's first few are dealt to the server's threads in turn, so one of these shares the first's. */
+async function itsSubscribersDoNotDisplaceThoseOfTheSpotBook() {
+  await meridian('list-asset TWIN 6');
+  await meridian('list-instrument TWINUSD --base TWIN --price 10 --tick 0.01 --lot 1');
+  await meridian('list-instrument TWINUSD-PERP --price 10 --tick 0.01 --lot 1');
+  await eventually(async () => assert.ok((await trader.loadMarkets(true))['TWIN/USD:USD']));
+  const topic = 'orderbook.1.TWINUSD';
+  const streams = [];
+  for (const category of ['spot', ...Array(32).fill('linear')]) {
+    streams.push(await listen(`public/${category}`));
+    await eventually(async () => assert.ok((await streams.at(-1).ask('subscribe', topic)).success));
+  }
+  await place(trader, 'TWIN/USD', 'buy', 3, 10);
+  await eventually(() => assert.deepEqual(streams[0].of(topic).at(-1).data.b, [['10.00', '3']]));
+  assert.deepEqual(streams[1].of(topic).at(-1).data.b, []);
+  streams.forEach(({ close }) => close());
 }
 
 async function aPositionIsNeverFirstShownAsFlat() {
@@ -137,6 +139,7 @@ await play(
   evenOnABookThatHasJustBeenListed,
   aDelistedBookHidesNoLiveOne,
   aPerpetualMayBeNamedAfterItsPair,
+  itsSubscribersDoNotDisplaceThoseOfTheSpotBook,
   aPositionIsNeverFirstShownAsFlat,
   aTopicMayNameItsCategory,
   aStopThatWouldTriggerHasTheCodeOfItsDirection,

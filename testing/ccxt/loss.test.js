@@ -6,7 +6,7 @@ import { meridian, patiently, ready, url } from './venue.js';
 const SPOT = 'BTC/USD';
 const LOSS = /10016.*history was lost/;
 const [pager, resender] = [await newTrader(501), await newTrader(502)];
-const shared = await newTrader(503);
+const [shared, maker, early] = [await newTrader(503), await newTrader(504), await newTrader(505)];
 await meridian('backup --to PLACE');
 const sockets = [await admittedSocket(shared), await admittedSocket(shared)];
 setInterval(() => sockets.forEach((ask) => ask('ping')), 10_000);
@@ -15,6 +15,8 @@ await meridian('kill every disk');
 await meridian('restore --from PLACE');
 await meridian('up');
 await meridian('confirm-access --changes-are-repeated');
+const earlyTries = [];
+for (let program = 0; program < 3; program++) earlyTries.push(await place(early, SPOT, 'buy', 0.001, 59_000).catch((failure) => LOSS.test(failure)));
 await meridian('resume --all');
 
 async function pagingLeavesTheNoticeForTheFirstOrder() {
@@ -44,5 +46,18 @@ async function eachProgramThatSharesAKeyIsTold() {
   }
 }
 
+/** They have one key, one address and no name. The last has rested while the books were closed. */
+async function soIsEachThatTriesToTradeBeforeTheBooksOpen() {
+  assert.deepEqual(earlyTries, [true, true, true]);
+  await assert.rejects(place(early, SPOT, 'buy', 0.001, 59_000), LOSS);
+  await place(early, SPOT, 'buy', 0.001, 59_000);
+}
 
-await play(pagingLeavesTheNoticeForTheFirstOrder, aResendIsToldToo, eachProgramThatSharesAKeyIsTold);
+async function aBatchFailsAsAWhole() {
+  const bids = () => patiently(() => maker.createOrders([59_000, 59_001].map((price) => ({ symbol: SPOT, type: 'limit', side: 'buy', amount: 0.001, price }))));
+  await assert.rejects(bids(), LOSS);
+  assert.deepEqual(await patiently(() => maker.fetchOpenOrders(SPOT)), []);
+  await bids();
+}
+
+await play(pagingLeavesTheNoticeForTheFirstOrder, aResendIsToldToo, eachProgramThatSharesAKeyIsTold, soIsEachThatTriesToTradeBeforeTheBooksOpen, aBatchFailsAsAWhole);

@@ -5,7 +5,7 @@ import { copyFileSync, mkdtempSync, writeFileSync } from 'node:fs';
 import { createServer } from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
 import WebSocket from 'ws';
-import { authArgs, newReader, newTrader, place, play } from './scenes.js';
+import { authArgs, listen, newReader, newTrader, place, play } from './scenes.js';
 import { connect, createKey, eventually, meridian, patiently, startWebServer, url, webCommand } from './venue.js';
 
 const SPOT = 'BTC/USD';
@@ -36,6 +36,15 @@ async function balancesDoNotWaitBehindReadsOfTheHistory() {
   for (let count = 0; count < 40; count++) reader.fetchMyTrades(SPOT).catch(() => {});
   await sleep(500);
   assert.equal((await eventually(() => reader.fetchBalance())).BTC.total, 100);
+}
+
+async function norDoBooksDependOnCandles() {
+  const [book, candles] = ['orderbook.1.BTC-USD', 'kline.1.BTC-USD'];
+  const stream = await listen('public/spot', server.url);
+  await eventually(async () => assert.ok((await stream.ask('subscribe', book)).success));
+  assert.match((await stream.ask('subscribe', candles)).ret_msg, /^kline\.1\.BTC-USD: the history/);
+  const earlier = stream.of(book).length;
+  await eventually(() => assert.ok(stream.of(book).length > earlier));
 }
 
 async function aSilentFeedsBookIsRefusedAfterTwoSeconds() {
@@ -126,6 +135,7 @@ async function aPrivateStreamEndsWhenItsRecordsStop() {
 await play(
   openOrdersSinceATimeNeedNoHistory,
   balancesDoNotWaitBehindReadsOfTheHistory,
+  norDoBooksDependOnCandles,
   noKeyWaitsForRiskReplicas,
   noAnswerLacksWhatIsOverTwoSecondsOld,
   whatTheHistoryHasIsReadWhileItIsBehind,

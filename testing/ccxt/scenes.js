@@ -77,6 +77,20 @@ export async function tradeSocket(client, server = url, expires = Date.now() + 5
   return { socket, ask, auth };
 }
 
+/** @param {string} path @param {string} server @returns a WebSocket with all that it has been sent */
+export async function listen(path, server = url) {
+  const socket = new WebSocket(`${server.replace('http', 'ws')}/v5/${path}`);
+  const messages = [];
+  socket.on('message', (text) => messages.push(JSON.parse(text)));
+  await once(socket, 'open');
+  async function ask(op, ...args) {
+    const id = `${messages.length}`;
+    socket.send(JSON.stringify({ op, args, req_id: id }));
+    return eventually(() => messages.find((message) => message.req_id === id) ?? assert.fail(`no answer to ${op}`));
+  }
+  return { ask, close: () => socket.close(), of: (topic) => messages.filter((message) => message.topic === topic) };
+}
+
 /** Once the venue has admitted a key, its requests no longer count against its address. @returns a function that asks */
 export async function admittedSocket(client, server = url) {
   const { ask } = await tradeSocket(client, server);

@@ -20,6 +20,10 @@ final class FollowedTimeline {
         return known && batch.timelineId() == id;
     }
 
+    boolean endsBefore(OutputDecoder batch) {
+        return known && batch.timelineId() != id;
+    }
+
     void forget() {
         known = false;
     }

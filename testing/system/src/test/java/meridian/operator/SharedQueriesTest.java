@@ -1,6 +1,7 @@
 package meridian.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Optional;
 import meridian.client.query.GuestQueries;
@@ -28,6 +29,11 @@ class SharedQueriesTest extends HistoryScene {
             long after = presentTimeline();
 
             assertThat(after).isNotEqualTo(before);
+            try (GuestQueries late = shared.guest(ExampleVenue.ALICE, password, before)) {
+                assertThatThrownBy(() -> late.account(ExampleVenue.ALICE))
+                        .as("an answer from the new timeline, on a connection that names the old")
+                        .isInstanceOf(QueryException.class);
+            }
             awaitAnswer(shared, password, after);
         }
     }

@@ -118,7 +118,7 @@ public final class SharedQueries extends SoupReplicaConnection {
         return call.answer();
     }
 
-    /** The port for queries follows no output, so it keeps its connections when a timeline ends. Only a login names the new one. */
+    /** A port for queries of release 0.6.0 keeps its connections when a timeline ends. Only a login names the new one. */
     private boolean mayHaveOutlivedItsTimeline(Call call) {
         return call.timeline() != TimelineName.NONE
                 && call.timeline() != connectedTimeline()

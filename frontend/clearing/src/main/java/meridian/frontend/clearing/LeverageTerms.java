@@ -19,6 +19,7 @@ record LeverageTerms(int hundredths, MarginMode mode) {
 
     /** Throws {@link meridian.protocol.fix.FixFormatException} for the first field that cannot be used. */
     static LeverageTerms of(FixMessage message) {
+        OrderFields.checkLeverage(message);
         // A request that names no book is for all of them.
         require(message.has(Tag.SYMBOL) || !message.has(Tag.SECURITY_ID), Tag.SYMBOL);
         String leverage = message.laterField(Tag.LEVERAGE);

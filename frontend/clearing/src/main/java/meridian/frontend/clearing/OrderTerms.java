@@ -57,6 +57,10 @@ final class OrderTerms {
     final TimeInForce timeInForce;
     final boolean isReduceOnly;
     final long expiryNanos;
+
+    /** The expiry of an order that neither rests nor waits, which can only bring its deadline forward. */
+    final long latestDeadlineNanos;
+
     final Attachment attachTo;
     final short attachedStops;
     /** The field that has given the trigger, which for a trailing stop is a distance. */
@@ -71,12 +75,9 @@ final class OrderTerms {
     final BigDecimal display;
     final BigDecimal amount;
 
-    /** Null if it states nothing but the Symbol. */
-    final StatedInstrument instrument;
-
     /** Throws {@link FixFormatException} for the first field that cannot be used. */
     OrderTerms(FixMessage message, boolean isReplace) {
-        OrderFields.check(message);
+        OrderFields.check(message, isReplace ? OrderFields.OF_REPLACE : OrderFields.OF_ORDER);
         char ordType = message.character(Tag.ORD_TYPE);
         triggerKind = triggerKind(ordType);
         boolean isLimit =
@@ -95,7 +96,6 @@ final class OrderTerms {
         amount = number(message, Tag.CASH_ORDER_QTY, isByAmount);
         quantity = number(message, Tag.ORDER_QTY, !isByAmount);
         display = number(message, Tag.MAX_FLOOR, message.has(Tag.MAX_FLOOR));
-        instrument = StatedInstrument.of(message, isByAmount);
         triggerSource = triggerSource(message);
         selfTradeRule = selfTradeRule(message);
 
@@ -114,8 +114,9 @@ final class OrderTerms {
         long expiry = expiry(lifetime, message);
         boolean lasts = isPostOnly || timeInForce == TimeInForce.GoodTillCancel || triggerKind != TriggerKind.None;
         require(lasts || !isReplace, isLimit ? Tag.TIME_IN_FORCE : Tag.ORD_TYPE);
-        require(!lasts || !statesExpiry || lifetime == GOOD_TILL_DATE, Tag.TIME_IN_FORCE);
+        require(!statesExpiry || lifetime == GOOD_TILL_DATE, Tag.TIME_IN_FORCE);
         expiryNanos = !lasts || (isReplace && !statesLifetime && !statesExpiry) ? UNSTATED : expiry;
+        latestDeadlineNanos = !lasts && statesExpiry ? expiry : Long.MAX_VALUE;
         ruledOut = isReplace ? ruledOutBy(message) : 0;
     }
 

@@ -56,8 +56,8 @@ final class RequestWriter {
         if (request.faultyTag == 0 && request.kind != FixRequestKind.Status && request.kind != FixRequestKind.None) {
             try {
                 TraderRequest.require(instrumentId != 0 || request.symbol.isEmpty(), Tag.SYMBOL);
-                if (request.terms != null && request.terms.instrument != null) {
-                    request.terms.instrument.check(listings, instrumentId);
+                if (request.instrument != null) {
+                    request.instrument.check(listings, instrumentId);
                 }
                 writeCargo(request, listings, instrumentId, sentNanos);
             } catch (FixFormatException e) {
@@ -87,7 +87,7 @@ final class RequestWriter {
         OrderTerms terms = request.terms;
 
         begin(new ExtendedOrderEncoder())
-                .deadline(sentNanos + OrderEntry.ORDER_LIFETIME_NANOS)
+                .deadline(Math.min(sentNanos + OrderEntry.ORDER_LIFETIME_NANOS, terms.latestDeadlineNanos))
                 .instrumentId(instrumentId)
                 .side(request.code == '1' ? Side.Buy : Side.Sell)
                 .orderType(terms.type)

@@ -24,14 +24,14 @@ record StatedInstrument(String currency, boolean isCurrencyOfQuantity, String se
     private static final Set<String> PERPETUAL_TYPES = Set.of("FUT", "PERP", "SWAP");
 
     /** Null if it states nothing. */
-    static StatedInstrument of(FixMessage order, boolean isByAmount) {
+    static StatedInstrument of(FixMessage order, boolean hasQuantity) {
         String currency = order.has(Tag.CURRENCY) ? order.text(Tag.CURRENCY) : "";
         String type = order.has(Tag.SECURITY_TYPE) ? order.text(Tag.SECURITY_TYPE) : "";
         boolean isACurrencyPair = CURRENCY_PAIRS.contains(type)
                 || (order.has(Tag.PRODUCT) && order.text(Tag.PRODUCT).equals(CURRENCY_PRODUCT));
         return currency.isEmpty() && type.isEmpty()
                 ? null
-                : new StatedInstrument(currency, isACurrencyPair && !isByAmount, type);
+                : new StatedInstrument(currency, isACurrencyPair && hasQuantity, type);
     }
 
     void check(Listings listings, int instrumentId) {

@@ -45,6 +45,9 @@ final class TraderRequest {
     /** Likewise for a choice of leverage. */
     LeverageTerms leverage;
 
+    /** Null if it states nothing of its instrument but the Symbol. */
+    StatedInstrument instrument;
+
     int faultyTag;
 
     TraderRequest(FixRequestKind kind, FixMessage message, String account, EngineClock.Sent sent, long readNanos) {
@@ -78,7 +81,10 @@ final class TraderRequest {
             } else if (kind != FixRequestKind.Status) {
                 require(!symbol.isEmpty(), Tag.SYMBOL);
                 require(code == '1' || code == '2', Tag.SIDE);
-                terms = kind == FixRequestKind.Cancel ? null : new OrderTerms(message, kind == FixRequestKind.Replace);
+                if (kind != FixRequestKind.Cancel) {
+                    terms = new OrderTerms(message, kind == FixRequestKind.Replace);
+                    instrument = StatedInstrument.of(message, terms.amount.signum() == 0);
+                }
             }
         } catch (FixFormatException e) {
             faultyTag = e.tag();
@@ -133,12 +139,8 @@ final class TraderRequest {
         char type = message.character(Tag.MASS_CANCEL_REQUEST_TYPE);
         require(type == ONE_SECURITY || type == ALL_ORDERS, Tag.MASS_CANCEL_REQUEST_TYPE);
         require(type == ALL_ORDERS || !symbol.isEmpty(), Tag.SYMBOL);
-        require(!message.has(Tag.SIDE), Tag.SIDE);
-        require(type == ONE_SECURITY || !message.has(Tag.SECURITY_TYPE), Tag.SECURITY_TYPE);
-        require(type == ONE_SECURITY || !message.has(Tag.PRODUCT), Tag.PRODUCT);
-        OrderFields.check(message);
-        require(!message.has(Tag.TOT_NO_ORDERS), Tag.TOT_NO_ORDERS);
-        require(message.laterField(Tag.CONTINGENCY_TYPE).isEmpty(), Tag.CONTINGENCY_TYPE);
+        OrderFields.check(message, type == ALL_ORDERS ? OrderFields.OF_CANCEL_OF_ALL : OrderFields.OF_CANCEL_OF_BOOK);
+        instrument = StatedInstrument.of(message, false);
     }
 
     private static char code(FixMessage message, int tag, String known) {

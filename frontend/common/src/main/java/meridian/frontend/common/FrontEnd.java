@@ -246,14 +246,19 @@ public abstract class FrontEnd implements Duty {
         }
 
         @Override
+        public void onNewTimeline() {
+            connections.forEach(
+                    client -> client.drop(Notice.Code.TRY_AGAIN, "the venue has restarted; log in again and resume"));
+            onGap();
+        }
+
+        @Override
         public void onMessage(int key, long number, DirectBuffer message, int offset, int length) {
             pace.onIntake(length);
             if (key != Channel.ACCESS_KEY) {
                 onOutput(key, number, message, offset, length);
             } else if (Envelope.templateId(message, offset) == TimelineEndedDecoder.TEMPLATE_ID) {
-                connections.forEach(client ->
-                        client.drop(Notice.Code.TRY_AGAIN, "the venue has restarted; log in again and resume"));
-                onGap();
+                onNewTimeline();
             } else {
                 int sessionId = accessChanging
                         .wrapAndApplyHeader(message, offset, header)

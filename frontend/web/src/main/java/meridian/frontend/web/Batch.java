@@ -6,13 +6,17 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import meridian.client.OrderName;
 
 /** Several requests about orders under one signature. They are sent in their order, and each has an outcome of its own. */
 record Batch(Trading trading, Keyring.Signed signed, Program program, Caller payer, long receivedNanos) {
@@ -25,7 +29,6 @@ record Batch(Trading trading, Keyring.Signed signed, Program program, Caller pay
 
     private static final int MOST_REQUESTS = 20;
 
-    @SuppressWarnings("FutureReturnValueIgnored") // The next request waits only for the outer future.
     CompletableFuture<JsonObject> carryOut(String operation, JsonObject body) {
         if (!(body.remove("request") instanceof JsonArray requests)
                 || requests.isEmpty()
@@ -36,20 +39,71 @@ record Batch(Trading trading, Keyring.Signed signed, Program program, Caller pay
         Query shared = new Query(body);
         String category = shared.category();
         shared.refuseUnread();
+        List<JsonObject> asked = requests.stream().map(JsonObject.class::cast).toList();
+        var whole = new Trading.Instruction(
+                signed.key(), program, shared, Optional.of(signed), signed.timestampMillis(), receivedNanos);
+        return trading.ids(operation, whole).thenCompose(ids -> {
+            if (!operation.equals("cancel")) {
+                trading.tellOfLoss(whole, asked.stream().map(Batch::name).toList());
+            }
+            List<CompletableFuture<JsonObject>> outcomes = send(operation, category, asked, ids);
+            return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+                    .handle((all, failure) -> result(operation, category, asked, outcomes));
+        });
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The next request waits only for the outer future.
+    private List<CompletableFuture<JsonObject>> send(
+            String operation, String category, List<JsonObject> asked, Ids ids) {
         List<CompletableFuture<JsonObject>> outcomes = new ArrayList<>();
+        Set<String> names = new HashSet<>();
         CompletableFuture<?> handedOn = CompletableFuture.completedFuture(null);
-        for (int index = 0; index < requests.size(); index++) {
+        for (int index = 0; index < asked.size(); index++) {
             CompletableFuture<Trading.Instruction> made = CompletableFuture.completedFuture(index)
-                    .thenApply(place -> instruction(requests.getJsonObject(place), category, place));
-            CompletableFuture<Ids> prepared = made.thenCompose(instruction -> trading.prepare(operation, instruction));
+                    .thenApply(place -> instruction(asked.get(place), category, place));
+            CompletableFuture<Ids> prepared =
+                    made.thenCompose(instruction -> trading.prepare(operation, instruction, ids));
             CompletableFuture<CompletableFuture<JsonObject>> sent = handedOn.handle((earlier, failure) -> made)
                     .thenCompose(next -> prepared)
-                    .thenApply(ids -> trading.carryOut(operation, made.join(), ids));
+                    .thenApply(same -> trading.carryOutOnceTold(operation, made.join(), ids));
             handedOn = sent;
-            outcomes.add(sent.thenCompose(Function.identity()));
+            CompletableFuture<JsonObject> outcome = sent.thenCompose(Function.identity());
+            boolean mayBeCopy = isNamedOrder(operation, asked.get(index)) && names.add(name(asked.get(index)));
+            outcomes.add(mayBeCopy ? outcome.exceptionallyCompose(failure -> firstOutcome(made, failure)) : outcome);
         }
-        return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
-                .handle((all, failure) -> result(category, requests, outcomes));
+        return outcomes;
+    }
+
+    /** ccxt calls an order rejected whatever its code, so a copy of one that was accepted succeeds. Another order under its ID does not. */
+    private CompletableFuture<JsonObject> firstOutcome(CompletableFuture<Trading.Instruction> made, Throwable failure) {
+        Refusal refusal = Refusal.of(failure);
+        if (refusal.retCode != Rejections.DUPLICATE) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+        Query fields = made.join().fields();
+        OrderName name = OrderName.tag(fields.text("orderLinkId"));
+        return Refusal.after(
+                        KeySession.DEADLINE_NANOS,
+                        trading.queries().askForOrders(signed.key(), venue -> venue.order(0, name)),
+                        Refusal::unknownOutcome)
+                .handle((first, unanswered) -> {
+                    if (unanswered != null || first.isEmpty()) {
+                        throw Refusal.unknownOutcome();
+                    }
+                    if (!OrderRequests.asksFor(first.get(), fields, trading.markets())) {
+                        throw refusal;
+                    }
+                    return refusal.result;
+                });
+    }
+
+    private static String name(JsonObject request) {
+        return Objects.toString(request.getValue("orderLinkId", request.getValue("orderId")), "")
+                .strip();
+    }
+
+    private static boolean isNamedOrder(String operation, JsonObject request) {
+        return operation.equals("create") && !name(request).isEmpty();
     }
 
     /** Each is treated as if it had a signature of its own, so that a replay of the batch repeats none. */
@@ -64,19 +118,29 @@ record Batch(Trading trading, Keyring.Signed signed, Program program, Caller pay
                 signed.key(), program, query, Optional.of(own), signed.timestampMillis(), receivedNanos);
     }
 
-    /** ccxt calls an order rejected whatever its code, so an outcome that is not known fails the whole batch. */
+    /** For the same reason, an outcome that is not known fails the whole batch. So does that of an order of which only this copy was refused. */
     private static JsonObject result(
-            String category, JsonArray requests, List<CompletableFuture<JsonObject>> outcomes) {
+            String operation,
+            String category,
+            List<JsonObject> requests,
+            List<CompletableFuture<JsonObject>> outcomes) {
+        List<Refusal> refusals = outcomes.stream()
+                .map(outcome -> outcome.handle((done, failure) -> failure == null ? null : Refusal.of(failure))
+                        .join())
+                .toList();
         JsonArray names = new JsonArray();
         JsonArray codes = new JsonArray();
         for (int index = 0; index < outcomes.size(); index++) {
-            Refusal refusal = outcomes.get(index)
-                    .handle((done, failure) -> failure == null ? null : Refusal.of(failure))
-                    .join();
+            Refusal refusal = refusals.get(index);
+            JsonObject asked = requests.get(index);
             if (refusal != null && refusal.leavesOutcomeUnknown()) {
                 throw refusal;
             }
-            JsonObject asked = requests.getJsonObject(index);
+            if (refusal != null && refusal.isOnlyOfThisCopy() && isNamedOrder(operation, asked)) {
+                throw refusals.stream().allMatch(each -> each != null && each.isOnlyOfThisCopy())
+                        ? refusal
+                        : Refusal.unknownOutcome(name(asked) + ": " + refusal.getMessage());
+            }
             names.add(JsonObject.of(
                             "category",
                             category,

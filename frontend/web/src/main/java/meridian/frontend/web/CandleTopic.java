@@ -43,6 +43,7 @@ final class CandleTopic extends Topic {
         this.venue = venue;
         this.intervalName = intervalName;
         interval = Interval.named(intervalName);
+        venue.history().requireCurrent();
         trades = book.followTrades();
         tradedNanos = venue.markets().venueNanos();
         begin(interval.start(Documents.millis(tradedNanos), 0));
@@ -55,6 +56,7 @@ final class CandleTopic extends Topic {
 
     @Override
     String news() {
+        venue.history().requireCurrent();
         trades.get().forEach(trade -> tradedNanos = Math.max(tradedNanos, trade.timeNanos()));
         if (reading == null && isDue()) {
             long fromNanos = minuteNanos;

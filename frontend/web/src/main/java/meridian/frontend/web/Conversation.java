@@ -67,6 +67,11 @@ abstract class Conversation extends ChannelInboundHandlerAdapter {
         return caller;
     }
 
+    /** Whether a request is being carried out, whose answer will end the silence. */
+    boolean owesAnswer() {
+        return false;
+    }
+
     final Program program() {
         return program;
     }
@@ -111,7 +116,7 @@ abstract class Conversation extends ChannelInboundHandlerAdapter {
     /** A client that only listens may stay for as long as it is sent something. */
     @Override
     public final void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof IdleStateEvent idle && idle.state() == IdleState.WRITER_IDLE) {
+        if (event instanceof IdleStateEvent idle && idle.state() == IdleState.WRITER_IDLE && !owesAnswer()) {
             close("the connection has been silent for too long; send a ping every 20 s");
         } else if (event instanceof SslCloseCompletionEvent) {
             context.close();

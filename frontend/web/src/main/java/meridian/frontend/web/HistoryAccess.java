@@ -103,6 +103,9 @@ final class HistoryAccess {
     private final Queue<Sql> idle = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean isFailing = new AtomicBoolean();
 
+    /** The venue time up to which it was complete at the last {@link #probe}, or 0 if that failed. */
+    private volatile long probedThroughNanos;
+
     /** @param accountThreads few, so that many keys do not make many connections */
     HistoryAccess(WebSettings settings, Markets markets, Executor accountThreads) {
         this.accountThreads = accountThreads;
@@ -123,6 +126,25 @@ final class HistoryAccess {
         return read(markets.venueNanos() - STALE_NANOS, 0, Long.MAX_VALUE, about(market, question))
                 .orElseThrow(HistoryAccess::outOfDate)
                 .value();
+    }
+
+    /** For a thread of its own to call every second. */
+    void probe() {
+        try {
+            probedThroughNanos = read(0, 0, Long.MAX_VALUE, Progress::read)
+                    .flatMap(Found::value)
+                    .map(Progress::timeNanos)
+                    .orElse(0L);
+        } catch (Refusal unavailable) {
+            probedThroughNanos = 0;
+        }
+    }
+
+    /** Refuses if {@link #askAtOnce} would, or if the database hangs. It does not block. */
+    void requireCurrent() {
+        if (probedThroughNanos < markets.venueNanos() - STALE_NANOS) {
+            throw outOfDate();
+        }
     }
 
     private static <T> Reading<T> about(Market market, Question<T> question) {

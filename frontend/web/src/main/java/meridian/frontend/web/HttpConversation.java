@@ -91,8 +91,9 @@ final class HttpConversation extends ChannelInboundHandlerAdapter {
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        boolean isServing = owesAnswer && request != null;
         // A client may end TLS, and keep TCP open until the server has done the same.
-        if (event instanceof IdleStateEvent || event instanceof SslCloseCompletionEvent) {
+        if ((event instanceof IdleStateEvent && !isServing) || event instanceof SslCloseCompletionEvent) {
             context.close();
         }
     }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
@@ -101,28 +102,45 @@ final class LossNotice {
         }
     }
 
+    synchronized boolean awaitsAnOrder() {
+        return !hasToldTrader;
+    }
+
+    /** No order could execute anyway, so all are refused, and that reaches every program behind this notice that tries to trade. */
+    synchronized void onOrderForClosedBooks() {
+        if (!hasToldTrader) {
+            hasToldReader = true;
+            throw refusal();
+        }
+    }
+
     /**
-     * Refuses the first order or amendment, those that were made before that could be heard of, and copies of them all.
+     * Refuses the first request with orders or amendments, those that were made before that could be heard of, and copies of them all.
      *
-     * @param name empty if it has none
+     * @param names one for each of those, which is empty if it has none
      * @param madeMillis its timestamp
      * @param waitedMillis since it reached this server
      */
-    synchronized void onOrder(String name, long madeMillis, long waitedMillis) {
+    synchronized void onOrders(List<String> names, long madeMillis, long waitedMillis) {
         if (hasToldTrader) {
             return;
         }
         if (refusedMillis == 0) {
             refusedMillis = madeMillis + waitedMillis;
         }
-        int refusals = refusalsByName.getOrDefault(name, 0);
+        int refusals = names.stream()
+                .mapToInt(name -> refusalsByName.getOrDefault(name, 0))
+                .max()
+                .orElseThrow();
         if (madeMillis > refusedMillis && (refusals == 0 || refusals >= MOST_REFUSALS_OF_AN_ORDER)) {
             hasToldTrader = true;
             refusalsByName.clear();
             return;
         }
-        if (refusals > 0 || (!name.isEmpty() && refusalsByName.size() < MOST_REFUSED_ORDERS)) {
-            refusalsByName.put(name, refusals + 1);
+        for (String name : names) {
+            if (refusalsByName.containsKey(name) || (!name.isEmpty() && refusalsByName.size() < MOST_REFUSED_ORDERS)) {
+                refusalsByName.put(name, refusals + 1);
+            }
         }
         hasToldReader = true;
         throw refusal();

@@ -43,6 +43,10 @@ record Market(ReferenceData.Instrument listing, String baseCoin, ReferenceData.A
         return listing.status() == InstrumentStatus.Delisted;
     }
 
+    boolean takesOrders() {
+        return listing.status() == InstrumentStatus.Open || listing.status() == InstrumentStatus.Auction;
+    }
+
     int id() {
         return listing.id();
     }

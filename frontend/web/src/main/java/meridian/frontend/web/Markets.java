@@ -10,6 +10,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import meridian.client.query.QueryClient;
@@ -28,6 +30,7 @@ final class Markets implements Runnable {
     private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long HURRIED_REFRESH_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final Executor NEXT_LOOK = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
 
     private final WebSettings.Login login;
     private volatile Map<String, Market> bySymbol = Map.of();
@@ -37,6 +40,7 @@ final class Markets implements Runnable {
     private volatile JsonObject timelineSummary = new JsonObject();
     private volatile long refreshedNanos = System.nanoTime() - STALE_NANOS;
     private volatile boolean isAwaited;
+    private volatile boolean hasOpenBook;
     private volatile long venueMinusLocalNanos;
 
     Markets(WebSettings.Login login) {
@@ -215,6 +219,20 @@ final class Markets implements Runnable {
         return false;
     }
 
+    /** Completes once it has done so, or at that moment. */
+    CompletableFuture<Void> catchUpWith(long sequence, long latestNanos) {
+        if (catchUpWith(sequence) || System.nanoTime() - latestNanos > 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return CompletableFuture.completedFuture(sequence)
+                .thenComposeAsync(again -> catchUpWith(again, latestNanos), NEXT_LOOK);
+    }
+
+    /** Whether any book took orders when it last asked. None does after a loss of history, until an operator opens it. */
+    boolean hasOpenBook() {
+        return hasOpenBook;
+    }
+
     boolean hasHeardSince(long nanos) {
         return refreshedNanos - nanos > 0;
     }
@@ -243,6 +261,7 @@ final class Markets implements Runnable {
                 .map(Market::pair)
                 .collect(Collectors.toSet());
         byId = numbered;
+        hasOpenBook = numbered.values().stream().anyMatch(Market::takesOrders);
         timelineSummary = LossNotice.summary(reference.timelines());
         bySymbol = named;
         listings = reference; // Last, so that whoever sees a new timeline also finds its books.

@@ -8,8 +8,10 @@ import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.client.OrderName;
+import meridian.client.query.OwnOrder;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
+import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassCancelEncoder;
@@ -132,6 +134,20 @@ final class OrderRequests {
                 throw Refusal.badParameter("triggerPrice is missing");
             }
         });
+    }
+
+    /** Whether the order has the request's terms, as far as the venue keeps them and does not change them by itself. */
+    static boolean asksFor(OwnOrder order, Query fields, Markets markets) {
+        Market market = markets.findAtAnyAge(fields.category(), fields.text("symbol"));
+        ExtendedOrderDecoder asked = new ExtendedOrderDecoder()
+                .wrapAndApplyHeader(create(fields, market, "", trigger -> true), 0, new MessageHeaderDecoder());
+        return asked.instrumentId() == order.instrumentId()
+                && asked.side() == order.side()
+                && (asked.orderType() == OrderType.Market
+                        ? order.timeInForce() == asked.timeInForce()
+                        : order.price() == asked.price())
+                && (order.reduceOnly() || asked.quoteAmount() != 0 || asked.quantity() == order.quantity())
+                && (order.triggerPrice() == 0 || asked.triggerPrice() == order.triggerPrice());
     }
 
     static void attachStops(UnsafeBuffer order, int stops) {

@@ -17,6 +17,7 @@ final class Refusal extends RuntimeException {
 
     static final int UNKNOWN_KEY = 10_003;
 
+    private static final int OUTSIDE_WINDOW = 10_002;
     private static final int UNKNOWN_OUTCOME = 170_007;
     private static final Logger LOG = LoggerFactory.getLogger(Refusal.class);
     private static final long serialVersionUID = 1;
@@ -52,7 +53,7 @@ final class Refusal extends RuntimeException {
     }
 
     static Refusal outsideWindow(String reason) {
-        return new Refusal(401, 10_002, reason);
+        return new Refusal(401, OUTSIDE_WINDOW, reason);
     }
 
     static Refusal unknownKey(String reason) {
@@ -90,8 +91,11 @@ final class Refusal extends RuntimeException {
     }
 
     static Refusal unknownOutcome() {
-        return new Refusal(
-                504, UNKNOWN_OUTCOME, "the outcome is not known; send the request again, with the same orderLinkId");
+        return unknownOutcome("the outcome is not known; send the request again, with the same orderLinkId");
+    }
+
+    static Refusal unknownOutcome(String reason) {
+        return new Refusal(504, UNKNOWN_OUTCOME, reason);
     }
 
     /** Any other failure is this server's own fault, after which nothing can be said of the request. */
@@ -126,6 +130,11 @@ final class Refusal extends RuntimeException {
 
     boolean isUnavailable() {
         return httpStatus == 503;
+    }
+
+    /** Whether it leaves open what has become of any other copy of the request. */
+    boolean isOnlyOfThisCopy() {
+        return retCode == NO_CODE || retCode == TOO_MANY || retCode == OUTSIDE_WINDOW;
     }
 
     boolean leavesOutcomeUnknown() {

@@ -9,7 +9,8 @@ import meridian.protocol.sbe.RejectReason;
 
 /** The venue's rejections under the API's codes. */
 final class Rejections {
-    private static final int DUPLICATE = 110_072;
+    static final int DUPLICATE = 110_072;
+
     private static final int OTHER = 170_210;
 
     private static final int TOO_MANY_ORDERS = 170_005;

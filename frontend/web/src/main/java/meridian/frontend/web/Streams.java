@@ -16,11 +16,18 @@ final class Streams {
     /** An order and its answer each wait for up to one such slice of the writes to subscribers (journal/443). */
     private static final long SLICE_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
 
+    /** A spot book and a perpetual can go by one symbol. */
+    private record Name(String category, String text) {
+        static Name of(Topic topic) {
+            return new Name(topic.market.category(), topic.name);
+        }
+    }
+
     private final Endpoints venue;
     private final ScheduledExecutorService eventLoop;
     private final Queue<Topic> unpublished = new ArrayDeque<>();
     private final Queue<Subscriber> unflushed = new ArrayDeque<>();
-    private final Map<String, Topic> topics = new HashMap<>();
+    private final Map<Name, Topic> topics = new HashMap<>();
     private boolean isPublishing;
 
     Streams(Endpoints venue, ScheduledExecutorService eventLoop) {
@@ -29,12 +36,12 @@ final class Streams {
     }
 
     Topic find(String name, String category) {
-        Topic known = topics.get(name);
-        return known != null && known.market.category().equals(category) ? known : Topic.named(name, category, venue);
+        Topic known = topics.get(new Name(category, name));
+        return known != null ? known : Topic.named(name, category, venue);
     }
 
     void join(Topic topic, Subscriber subscriber) {
-        topics.put(topic.name, topic);
+        topics.put(Name.of(topic), topic);
         topic.subscribers.add(subscriber);
         if (!isPublishing) {
             publishAfter(PUBLISH_MILLIS);
@@ -56,7 +63,7 @@ final class Streams {
                 if (topic == null) {
                     unflushed.remove().flush();
                 } else if (topic.subscribers.isEmpty() || !gatherNews(topic)) {
-                    topics.remove(topic.name);
+                    topics.remove(Name.of(topic));
                 }
             }
         } finally {
@@ -96,8 +103,9 @@ final class Streams {
                 }
             }
             return true;
-        } catch (Refusal interrupted) {
-            List.copyOf(topic.subscribers).forEach(subscriber -> subscriber.close(interrupted.getMessage()));
+        } catch (RuntimeException interrupted) {
+            String reason = Refusal.of(interrupted).getMessage();
+            List.copyOf(topic.subscribers).forEach(subscriber -> subscriber.close(reason));
             return false;
         }
     }

@@ -43,6 +43,7 @@ final class TradeConversation extends Conversation {
 
     private int bytesBehindAuth;
     private boolean awaitsVerdict;
+    private int owedAnswers;
 
     /** Complete once the newest request has been sent or refused. Those that wait for a query keep their order by it. */
     private CompletableFuture<?> handedOn = CompletableFuture.completedFuture(null);
@@ -60,6 +61,11 @@ final class TradeConversation extends Conversation {
     }
 
     @Override
+    boolean owesAnswer() {
+        return owedAnswers > 0;
+    }
+
+    @Override
     void answer(byte[] text) {
         if (!awaitsVerdict && behindAuth.isEmpty()) {
             answer(text, System.nanoTime());
@@ -73,6 +79,7 @@ final class TradeConversation extends Conversation {
 
     private void answer(byte[] text, long receivedNanos) {
         JsonObject answer = new JsonObject();
+        owedAnswers++;
         try {
             JsonObject request = JsonText.object(text);
             String operation = String.valueOf(request.getValue("op"));
@@ -85,6 +92,7 @@ final class TradeConversation extends Conversation {
     }
 
     private void finish(JsonObject answer, JsonObject data, Refusal refusal) {
+        owedAnswers--;
         metrics.onAnswer(refusal);
         send(
                 refusal == null

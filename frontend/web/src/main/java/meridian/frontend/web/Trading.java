@@ -65,6 +65,10 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
             return signed.map(Keyring.Signed::signature).orElse("");
         }
 
+        LossNotice lossNotice() {
+            return key.loss().to(program);
+        }
+
         UnsafeBuffer once(UnsafeBuffer request) {
             return signed.map(by -> OrderRequests.once(by, request.byteArray())).orElse(request);
         }
@@ -76,11 +80,31 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
 
     /** Asks the venue whatever must be known before the request is sent, which is usually nothing. */
     CompletableFuture<Ids> prepare(String operation, Instruction instruction) {
+        return ids(operation, instruction).thenCompose(ids -> prepare(operation, instruction, ids));
+    }
 
+    /** The key then knows of any loss of history, and this server whether the books have opened since. */
+    CompletableFuture<Ids> ids(String operation, Instruction instruction) {
         CompletableFuture<Ids> known = queries.ids(instruction.key());
+        if (markets.hasOpenBook() || operation.equals("cancel")) {
+            return known;
+        }
+        return known.thenCompose(ids -> instruction.lossNotice().awaitsAnOrder()
+                ? Refusal.after(LOOK_UP_NANOS, roundTrip(instruction, ids), Refusal::notCarriedOut)
+                        .thenCompose(newest ->
+                                markets.catchUpWith(newest.sequence(), instruction.receivedNanos() + LOOK_UP_NANOS))
+                        .handle((listed, unanswered) -> ids)
+                : known);
+    }
+
+    CompletableFuture<Ids> prepare(String operation, Instruction instruction, Ids ids) {
         return operation.equals("amend")
-                ? known.thenCompose(ids -> checkRepeatedTerms(instruction, ids).thenApply(checked -> ids))
-                : known;
+                ? checkRepeatedTerms(instruction, ids).thenApply(checked -> ids)
+                : CompletableFuture.completedFuture(ids);
+    }
+
+    private CompletableFuture<Response> roundTrip(Instruction instruction, Ids ids) {
+        return send(instruction, OrderRequests.roundTrip(), ids.timelines().present());
     }
 
     /** An order that is not open is left for the venue to reject. */
@@ -91,8 +115,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         }
         OrderName name = name(instruction.fields(), ids);
         // After the round trip, the query reflects even an order that has just been placed elsewhere.
-        CompletableFuture<Optional<OwnOrder>> found = send(
-                        instruction, OrderRequests.roundTrip(), ids.timelines().present())
+        CompletableFuture<Optional<OwnOrder>> found = roundTrip(instruction, ids)
                 .thenCompose(newest -> instruction
                         .key()
                         .lookUps
@@ -107,12 +130,18 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
 
     /** @param ids from {@link #prepare} */
     CompletableFuture<JsonObject> carryOut(String operation, Instruction instruction, Ids ids) {
-        Query fields = instruction.fields();
         if (!operation.equals("cancel")) {
+            Query fields = instruction.fields();
             tellOfLoss(
                     instruction,
-                    fields.text("orderLinkId", operation.equals("amend") ? fields.text("orderId", "") : ""));
+                    List.of(fields.text("orderLinkId", operation.equals("amend") ? fields.text("orderId", "") : "")));
         }
+        return carryOutOnceTold(operation, instruction, ids);
+    }
+
+    /** For after {@link #tellOfLoss}. */
+    CompletableFuture<JsonObject> carryOutOnceTold(String operation, Instruction instruction, Ids ids) {
+        Query fields = instruction.fields();
         Market market;
         try {
             market = markets.findAtAnyAge(fields.category(), fields.text("symbol"));
@@ -133,10 +162,18 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
                 .thenApply(outcome -> answer(outcome, instruction, ids, market, order.tag()));
     }
 
-    /** Refuses an order whose program has yet to hear of lost history. */
-    void tellOfLoss(Instruction instruction, String name) {
+    /**
+     * Refuses a request whose program has yet to hear of lost history.
+     *
+     * @param names those of its orders
+     */
+    void tellOfLoss(Instruction instruction, List<String> names) {
+        LossNotice notice = instruction.lossNotice();
+        if (!markets.hasOpenBook()) {
+            notice.onOrderForClosedBooks();
+        }
         long waitedMillis = Documents.millis(System.nanoTime() - instruction.receivedNanos());
-        instruction.key().loss().to(instruction.program()).onOrder(name, instruction.madeMillis(), waitedMillis);
+        notice.onOrders(names, instruction.madeMillis(), waitedMillis);
     }
 
     Market perpetual(Query fields) {

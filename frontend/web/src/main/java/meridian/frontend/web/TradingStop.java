@@ -45,8 +45,7 @@ final class TradingStop {
     }
 
     CompletableFuture<JsonObject> run() {
-        CompletableFuture<JsonObject> answer = trading.queries()
-                .ids(instruction.key()) // They tell the key of any loss of history.
+        CompletableFuture<JsonObject> answer = trading.ids("create", instruction)
                 .thenCompose(known -> useSignatureUp())
                 .thenCompose(done -> Refusal.after(
                         KeySession.DEADLINE_NANOS,
@@ -58,7 +57,7 @@ final class TradingStop {
 
     /** A query that follows it reflects all that the key has been told. */
     private CompletableFuture<Void> useSignatureUp() {
-        trading.tellOfLoss(instruction, "");
+        trading.tellOfLoss(instruction, List.of(""));
         UnsafeBuffer once = OrderRequests.once(instruction.signed().orElseThrow(), new byte[0]);
         return trading.send(instruction, once, ids.timelines().present()).thenAccept(outcome -> {
             if (outcome instanceof Response.Rejected rejection) {

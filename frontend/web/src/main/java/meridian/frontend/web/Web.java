@@ -94,6 +94,7 @@ public final class Web implements AutoCloseable {
         follow(
                 "web-venue",
                 List.of(endpoints.markets(), endpoints.books(), endpoints.tickers(), queryPorts, queryThread));
+        follow("web-history-probe", List.<Runnable>of(endpoints.history()::probe));
         follow("web-server", threads);
         follow("web-certificate", certificate.stream().toList());
         return port;

@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import meridian.client.query.VenueTimelines;
 import meridian.client.query.VenueTimelines.Timeline;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LossNoticeTest {
     private static final int SESSION = 10_001;
@@ -27,7 +28,7 @@ class LossNoticeTest {
 
         assertThat(isTold(() -> notice.onRead(false))).isTrue();
         assertThat(isTold(notice::onStream)).isTrue();
-        assertThat(isTold(() -> notice.onOrder("", 1_000, 0))).isTrue();
+        assertThat(isTold(() -> notice.onOrders(List.of(""), 1_000, 0))).isTrue();
     }
 
     @Test
@@ -41,9 +42,9 @@ class LossNoticeTest {
     void ordersThatWereMadeBeforeTheRefusalAreRefusedToo() {
         LossNotice notice = noticeIn(false, FOUNDED, RESTORED_TODAY);
 
-        assertThat(isTold(() -> notice.onOrder("", 1_000, 50))).isTrue();
-        assertThat(isTold(() -> notice.onOrder("", 1_040, 10))).isTrue();
-        assertThat(isTold(() -> notice.onOrder("", 1_060, 0))).isFalse();
+        assertThat(isTold(() -> notice.onOrders(List.of(""), 1_000, 50))).isTrue();
+        assertThat(isTold(() -> notice.onOrders(List.of(""), 1_040, 10))).isTrue();
+        assertThat(isTold(() -> notice.onOrders(List.of(""), 1_060, 0))).isFalse();
     }
 
     @Test
@@ -51,8 +52,39 @@ class LossNoticeTest {
         LossNotice notice = noticeIn(false, FOUNDED, RESTORED_TODAY);
 
         assertThat(IntStream.rangeClosed(1, 6)
-                        .mapToObj(copy -> isTold(() -> notice.onOrder("again", 1_000L * copy, 0))))
+                        .mapToObj(copy -> isTold(() -> notice.onOrders(List.of("again"), 1_000L * copy, 0))))
                 .containsExactly(true, true, true, true, true, false);
+    }
+
+    @Test
+    void aBatchIsToldAgainIfAnyOfItsOrdersHasBeenRefused() {
+        LossNotice notice = noticeIn(false, FOUNDED, RESTORED_TODAY);
+
+        assertThat(isTold(() -> notice.onOrders(List.of("a", "b"), 1_000, 0))).isTrue();
+        assertThat(isTold(() -> notice.onOrders(List.of("c", "b"), 2_000, 0))).isTrue();
+        assertThat(isTold(() -> notice.onOrders(List.of("d", "e"), 3_000, 0))).isFalse();
+    }
+
+    @Test
+    void ordersForClosedBooksDoNotUseTheNoticeUp() {
+        LossNotice notice = noticeIn(false, FOUNDED, RESTORED_TODAY);
+
+        assertThat(IntStream.range(0, 10).mapToObj(order -> isTold(notice::onOrderForClosedBooks)))
+                .containsOnly(true);
+        assertThat(isTold(() -> notice.onOrders(List.of(""), 1_000, 0))).isTrue();
+        assertThat(isTold(() -> notice.onOrders(List.of(""), 2_000, 0))).isFalse();
+        assertThat(isTold(notice::onOrderForClosedBooks)).as("in a later halt").isFalse();
+    }
+
+    @Test
+    @ExpectedToFail("SK1: programs with one key, one address and no name share a notice once the books are open")
+    void aProgramThatRestedUntilAnotherHadBeenToldIsToldToo() {
+        LossNotice notice = noticeIn(false, FOUNDED, RESTORED_TODAY);
+        Program both = new Program("192.0.2.1", "", 0);
+        isTold(() -> notice.to(both).onOrders(List.of("first's"), 1_000, 0));
+
+        assertThat(isTold(() -> notice.to(both).onOrders(List.of("second's"), 2_000, 0)))
+                .isTrue();
     }
 
     @Test

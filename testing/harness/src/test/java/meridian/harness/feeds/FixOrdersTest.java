@@ -235,6 +235,15 @@ class FixOrdersTest {
     }
 
     @Test
+    void aMarketOrderDoesNotOutliveItsExpiryEither() {
+        try (StockTrader alice = stock(newTrader())) {
+            alice.send("35=D|11=past|55=ETH-USD|54=1|40=1|38=0.01|59=6|432=20200101");
+            alice.send("35=D|11=soon|55=ETH-USD|54=1|40=1|38=0.01|59=6|126=" + time(3_600));
+            alice.expect("11=past|150=8|58=DeadlinePassed", "11=soon|150=0");
+        }
+    }
+
+    @Test
     void aMassCancelTakesOneBookOrAll() {
         try (StockTrader alice = stock(newTrader())) {
             alice.send("35=D|11=ether" + BUY);
