@@ -1,6 +1,6 @@
 # TC4: Recovery went on across lost history
 
-Status: partly fixed. It is mended for the library, and for every program that names its last report or has a name of its own.
+Status: fixed.
 
 Found by: the second outside test of the clients, at 24bad843.
 
@@ -27,14 +27,15 @@ Two programs with the same session and the same SenderCompID sent the same bytes
 A request can now name the report before its first by ID. The front end reads that report (`LossCheck`), so the answer is exact and needs no memory of who asks. `ReportClient` names the last report that it has had, and `fetchAfter` takes one from an earlier run.
 The library's default name, which is the session's ID, is no longer remembered beyond a connection.
 
-Two programs that are given one name against the manual, and name no report, still share a notice, and [journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows that no venue can tell them apart. Demanding the ID would stop every program that follows the manual of 0.5.0. Telling every connection would have those void and fetch everything again at each Logon, for days.
+Two programs that are given one name, and name no report, send the same bytes, and [journal 802](../802-answers-that-depend-on-what-the-venue-cannot-see.md) shows that no venue can tell them apart. So every connection is now told, for as long as the reports can be fetched again.
+That had been declined because of its cost, but a wrong answer is worse than a second fetch. Only the operator's command, which holds no reports, still goes by its name. [UL16](UL16-the-notice-of-lost-reports-expired.md) is about the time after the retention period.
 
 ## Test
 
-`ReportRecoveryTest.aFirmCannotGoOnFromBeyondALossUntilItHasFetchedFromThere` and `eachProgramThatSharesASessionIsToldOfALoss`. For one name there are `andSoIsEachThatSharesItsSenderCompId`, `oneThatNamesItsLastReportIsToldOfALossWhateverOthersOfItsNameHaveDone` and `andOfNoneIfThatReportStands`.
+`ReportRecoveryTest.aFirmCannotGoOnFromBeyondALossUntilItHasFetchedFromThere` and `eachProgramThatSharesASessionIsToldOfALoss`. For one name there are `andSoIsEachThatSharesItsSenderCompId`, `andSoIsEachThatSharesAGivenName`, `oneThatNamesItsLastReportIsToldOfALossWhateverOthersOfItsNameHaveDone` and `andOfNoneIfThatReportStands`.
 
 The finder's script now stops earlier, since its trader is told of the loss too. With that trader logging on again, the firm got the rejection on real processes, even after the operator had fetched from that number.
 
 ## Cost
 
-Up to 40 more bytes in an answer between nodes, which 0.4.0 ignores. A program that fetches under another SenderCompID than its engine's is told once more. After a loss, each Clearing session has a row of 64 bytes.
+Up to 40 more bytes in an answer between nodes, which 0.4.0 ignores. A program that names no report fetches again from the loss at each Logon, for the retention period. After a loss, each Clearing session has a row of 64 bytes.

@@ -18,7 +18,13 @@ In the first second after a login that resumes an earlier timeline, an order wit
 
 Once version 6 is final, the venue also knows how each connection ended. If the client closed it with nothing left at the front end, the logout record carries a `HangUp`. After any other end the next `LoggedIn` has `afterCut`, and for a second an order without a deadline counts as sent when the session was last up to date (`LastOrders`). [Journal 1000](../1000-the-age-of-a-resent-order.md) has the options.
 
+That second begins with the login's first request, and not with its `LoggedIn`, so a resend is caught however late it comes. A login that has sent nothing stays cut, even if it then hangs up.
+
+A front end that has stood still for half a second also dates what it reads next from before that. Such an order had executed 7 s after it was sent, when all nodes were paused together.
+
 ## What failed
+
+The rule was also built for a login that asks for response 0. It then rejected the first orders of every program without deadlines that is restarted after a crash of its own or of the venue, although such a login resumes nothing. `ResentOrdersTest.aRestartedProgramThatAsksForNoOldResponseTradesAtOnce` failed, and it was taken out.
 
 That rule was first built for every login that resumes, since resends come first and at once. A tester then showed that a program which connects for each order, and sets no deadline, never traded again: ten orders of ten were rejected, and 0.5.0 took them all (TA4). Its new order has the very bytes of a resent one.
 
@@ -28,13 +34,14 @@ Requiring a deadline would stop the same program, and the released manual allows
 
 ## Still open
 
-Three resends still get a fresh deadline. Each sends the same bytes at the same times as a program that the released manual allows, so only refusing a deadline of 0 would stop them.
+Two resends still get a fresh deadline. Each sends the same bytes at the same times as a program that the released manual allows, so only refusing a deadline of 0 would stop them.
 
 | The resend | The program that it looks like |
 |---|---|
 | A proxy swallowed the order, and then closed its connection to the venue | One that connects for each order |
-| It comes over a second after `LoggedIn` | One that was idle when it was cut off, and trades later |
 | Its login asks for response 0 | One that has been restarted, and trades at once |
+
+From reading: the last order's time is when it was sequenced, which can be 1.5 s after it was sent. A resend behind such an order can then be 3 s old.
 
 ## Test
 
@@ -42,4 +49,4 @@ Three resends still get a fresh deadline. Each sends the same bytes at the same 
 
 ## Cost
 
-A client that sets no deadlines has its new orders rejected too, for a second after its first login in a new timeline. The same holds after a broken connection, from 1.5 s after its last order. Both libraries set them.
+A client that sets no deadlines has its new orders rejected too, for a second from its first request in a new timeline. The same holds after a broken connection, from 1.5 s after its last order. Both libraries set them.

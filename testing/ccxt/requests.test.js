@@ -197,7 +197,23 @@ async function serversThatTakeTurnsGiveEachOrderItsOwnOutcome() {
   }
 }
 
+async function requestsForOnePositionsStopsThatOverlapLeaveOneOfEachKind() {
+  const holder = await newTrader(291);
+  const book = { category: 'linear', symbol: holder.market(PERPETUAL).id };
+  const keys = [holder, holder, await ready(JSON.parse(await meridian('api-key create 291 --trade --orders-per-second 0 --json')), url)];
+  await place(holder, PERPETUAL, 'buy', 0.01, 60_100);
+  for (let round = 0; round < 10; round++) {
+    const set = (key, index) => key.privatePostV5PositionTradingStop({ ...book, stopLoss: `${50_000 + 10 * round + index}`, takeProfit: `${70_000 + 10 * round + index}` });
+    await Promise.all(keys.map((key, index) => patiently(() => set(key, index))));
+    await eventually(async () => {
+      const { list } = (await holder.privateGetV5OrderRealtime(book)).result;
+      assert.deepEqual(list.map(({ stopOrderType }) => stopOrderType).sort(), ['StopLoss', 'TakeProfit']);
+    });
+  }
+}
+
 await play(
+  requestsForOnePositionsStopsThatOverlapLeaveOneOfEachKind,
   noFieldOfAnOrderIsIgnored,
   anAmendmentMayRepeatAStopsTerms,
   aSpotStopGoesByThePriceThatTriggersIt,

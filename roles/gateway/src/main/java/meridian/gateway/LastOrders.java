@@ -1,10 +1,13 @@
 package meridian.gateway;
 
 import java.util.Arrays;
+import java.util.function.IntSupplier;
+import meridian.delivery.orders.Standing;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.LoggedInDecoder;
+import meridian.protocol.sbe.LoggedOutDecoder;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.OrderAcceptedDecoder;
 import meridian.protocol.sbe.OrderReplacedDecoder;
@@ -19,7 +22,13 @@ final class LastOrders {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final LoggedInDecoder loggedIn = new LoggedInDecoder();
 
+    private final IntSupplier finalVersion;
+
     private long[] nanosBySession = new long[0];
+
+    LastOrders(IntSupplier finalVersion) {
+        this.finalVersion = finalVersion;
+    }
 
     void onResponse(int sessionId, int templateId, DirectBuffer response, int offset) {
         boolean isUpToDate = switch (templateId) {
@@ -28,14 +37,17 @@ final class LastOrders {
                     OrderReplacedDecoder.TEMPLATE_ID,
                     QuoteAcceptedDecoder.TEMPLATE_ID -> Envelope.outcomeId(response, offset) != 0;
             case LoggedInDecoder.TEMPLATE_ID ->
-                loggedIn.wrapAndApplyHeader(response, offset, header).afterCut() == Flag.No;
+                loggedIn.wrapAndApplyHeader(response, offset, header).afterCut() == Flag.No
+                        || nanosOf(sessionId) == Standing.BEFORE_CUTS_WERE_KNOWN;
             default -> false;
         };
-        if (isUpToDate) {
+        boolean endsUnjudged = templateId == LoggedOutDecoder.TEMPLATE_ID && finalVersion.getAsInt() < 6;
+        if (isUpToDate || endsUnjudged) {
             if (sessionId >= nanosBySession.length) {
                 nanosBySession = Arrays.copyOf(nanosBySession, 2 * Integer.highestOneBit(sessionId));
             }
-            nanosBySession[sessionId] = Envelope.timeNanos(response, offset);
+            nanosBySession[sessionId] =
+                    endsUnjudged ? Standing.BEFORE_CUTS_WERE_KNOWN : Envelope.timeNanos(response, offset);
         }
     }
 

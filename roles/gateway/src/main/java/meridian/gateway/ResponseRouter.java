@@ -40,7 +40,7 @@ final class ResponseRouter implements Role {
     private final ReplicaContext replica;
     private final WasteLedger waste = new WasteLedger();
     private final LostOrders lostOrders = new LostOrders();
-    private final LastOrders lastOrders = new LastOrders();
+    private final LastOrders lastOrders;
     private final FormerHolders formerHolders = new FormerHolders();
     private final AbandonedSessions abandoned;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -63,6 +63,7 @@ final class ResponseRouter implements Role {
 
     ResponseRouter(ReplicaContext replica) {
         this.replica = replica;
+        lastOrders = new LastOrders(replica.node()::finalVersion);
         abandoned = new AbandonedSessions(replica);
         learnDesks(1);
     }

@@ -20,6 +20,7 @@ import meridian.client.SessionConfig;
 import meridian.client.SessionException;
 import meridian.client.TraderClient;
 import meridian.client.dropcopy.ReportClient;
+import meridian.protocol.fix.Fix;
 import meridian.client.marketdata.LocalBook;
 import meridian.client.marketdata.MarketDataClient;
 import meridian.client.query.QueryClient;
@@ -148,7 +149,7 @@ public record Venue(Cluster cluster, Passwords passwords, int sessionId, boolean
                         Clock.SYSTEM,
                         cluster.addresses(NodeRole.DROPCOPY),
                         sessionId,
-                        "MERIDIAN-OPERATOR",
+                        Fix.OPERATOR,
                         password())) {
             reader.accept(client);
         }

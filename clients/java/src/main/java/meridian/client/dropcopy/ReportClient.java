@@ -80,7 +80,7 @@ public final class ReportClient extends FixInitiator {
         this(network, clock, frontEnds, clearingSessionId, Integer.toString(clearingSessionId), password);
     }
 
-    /** @param senderCompId a lasting name of the program's own, so that it is told of lost history although others share its session */
+    /** @param senderCompId a lasting name of the program's own, so that it is told even of a loss of history that is older than the retention period */
     public ReportClient(
             ClientNetwork network,
             Clock clock,

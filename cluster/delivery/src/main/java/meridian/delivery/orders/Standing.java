@@ -21,6 +21,9 @@ public record Standing(
         int ordersLost,
         boolean hasFirstResponse,
         long lastOrderNanos) {
+    /** In place of that time, if the last login ended before cluster version 6 was final. The core then takes even a goodbye for a cut. */
+    public static final long BEFORE_CUTS_WERE_KNOWN = -1;
+
     public static final int TOPIC = Question.FIRST_OWN_TOPIC;
 
     private static final int WASTE = LoginVerdict.BYTES;

@@ -12,7 +12,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * @param firmId the firm's first session, whose stream has every report
  * @param lastNumber in that stream
  * @param firstLostReport unless it is 0, the asking session's programs must learn that reports from this number on were lost
- * @param programsTold those that have, each with the number that takes its place
+ * @param programsTold those that have, each with the number that takes its place. Once the loss is older than the retention period, the number for
+ *     all others is here too, as that of program 0
  */
 public record ReportCount(
         int firmId, long lastReportNumber, long lastNumber, long firstLostReport, Map<Integer, Long> programsTold) {
@@ -51,7 +52,7 @@ public record ReportCount(
 
     /** 0 if that program has learnt of every loss. */
     public long firstLostReportOf(int program) {
-        return programsTold.getOrDefault(program, firstLostReport);
+        return programsTold.getOrDefault(program, programsTold.getOrDefault(0, firstLostReport));
     }
 
     public DirectBuffer encode() {

@@ -38,15 +38,14 @@ final class RecoverySession implements FixSession {
     private LossCheck lossCheck;
     private ReportRange range;
 
-    /** The library gives the session's ID to every program that has no name, so what one of those has been told says nothing of this one. */
-    private boolean isKnownByName;
+    /** Whether this connection has shown that its program holds nothing lost. A timeline's end closes it, so no later loss can matter. */
+    private boolean holdsNothingLost;
 
     RecoverySession(FixConnection connection, Clearing clearing, int sessionId, Logon logon) {
         this.connection = connection;
         this.clearing = clearing;
         this.sessionId = sessionId;
         this.logon = logon;
-        isKnownByName = !logon.compId().equals(Integer.toString(sessionId));
         writer = connection.newWriter();
         reports = clearing.reportWriter;
         venueMinusLocalNanos = logon.answerTimeNanos(clearing.replicas().venueNanos())
@@ -166,15 +165,16 @@ final class RecoverySession implements FixSession {
             if (!lossCheck.isDone()) {
                 return reading;
             }
-            long untold = isKnownByName ? count.firstLostReportOf(logon.program()) : count.firstLostReport();
+            long untold = firstUntoldLoss();
             String fault = lossCheck.fault(untold);
             if (fault != null || request.fault(highest) != null) {
                 return finish(request.reject(beginAnswer(), fault != null ? fault : request.fault(highest)));
             }
-            if (untold != 0 && request.from() == untold) {
-                // By its own word, this program has nothing that was lost.
-                clearing.onToldOfLoss(clearing.engine(sessionId), logon);
-                isKnownByName = true;
+            if (untold != 0 && request.from() >= untold) {
+                holdsNothingLost = true; // By its own word, or by the report that it has named.
+                if (count.firstLostReportOf(logon.program()) != 0) {
+                    clearing.onToldOfLoss(clearing.engine(sessionId), logon);
+                }
             }
             range = new ReportRange(connection, count, request.first(highest), request.last(highest));
         }
@@ -184,6 +184,19 @@ final class RecoverySession implements FixSession {
             return finish(request.reject(beginAnswer(), reason));
         }
         return range.isDone() ? finish(request.complete(beginAnswer(), highest)) : work;
+    }
+
+    /**
+     * Programs may share a name, so every connection is told while the reports can be fetched again. After that only a name that never was
+     * is told. The operator's command holds no reports, and has no way to name one.
+     */
+    private long firstUntoldLoss() {
+        if (holdsNothingLost) {
+            return 0;
+        }
+        return count.firstLostReport() != 0 && !logon.compId().equals(Fix.OPERATOR)
+                ? count.firstLostReport()
+                : count.firstLostReportOf(logon.program());
     }
 
     /** The count must cover every report that any engine had been sent, through any front end, when the request came. */

@@ -31,6 +31,12 @@ final class Intake {
 
     private static final long REPORT_INTERVAL_NANOS = SECONDS.toNanos(60);
 
+    /** A shorter one fits into the half second that an order's lifetime leaves of the promised two. */
+    private static final long STALL_NANOS = MILLISECONDS.toNanos(500);
+
+    /** What is read so soon after a stall may have lain in its socket throughout. */
+    private static final long AFTER_STALL_NANOS = MILLISECONDS.toNanos(100);
+
     /** A front end runs no rules, so it stands in the way of none. */
     private static final short ALL_RULES = 255;
 
@@ -59,6 +65,8 @@ final class Intake {
     private boolean unsent;
     private boolean disksAreFull;
 
+    private long stalledVenueNanos;
+    private long wokeNanos;
     private long polledNanos;
     private long movedNanos;
     private long answeredNanos;
@@ -75,6 +83,7 @@ final class Intake {
         this.ingress = ingress;
         nowNanos = polledNanos = movedNanos = nextAliveNanos = node.clock().nanoTime();
         reportedNanos = nowNanos - REPORT_INTERVAL_NANOS;
+        wokeNanos = nowNanos - AFTER_STALL_NANOS;
         admission = new Admission(nowNanos);
     }
 
@@ -126,7 +135,8 @@ final class Intake {
 
     /** Returns the request itself, or a copy at offset 0 that has been given a deadline. */
     DirectBuffer withDeadline(DirectBuffer request, int offset, int length) {
-        return withDeadline(request, offset, length, venueNanos());
+        boolean mayHaveWaited = nowNanos - wokeNanos < AFTER_STALL_NANOS;
+        return withDeadline(request, offset, length, mayHaveWaited ? stalledVenueNanos : venueNanos());
     }
 
     /** The same for a request that counts as sent at that venue time. */
@@ -227,6 +237,10 @@ final class Intake {
     }
 
     void poll(long cycleNanos) {
+        if (cycleNanos - nowNanos > STALL_NANOS) {
+            stalledVenueNanos = nowNanos - wokeNanos < AFTER_STALL_NANOS ? stalledVenueNanos : venueNanos();
+            wokeNanos = cycleNanos;
+        }
         nowNanos = cycleNanos;
 
         admission.poll(nowNanos, pages.requests());

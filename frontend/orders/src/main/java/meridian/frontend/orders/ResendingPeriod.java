@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /** The time after a login in which a client may be sending again what it had sent on an earlier connection. */
 final class ResendingPeriod {
-    /** From the moment at which the client has been sent its {@code LoggedIn}. */
+    /** It does not run out while the client is held up. */
     private static final long NANOS = MILLISECONDS.toNanos(1_000);
 
     private long sinceNanos;

@@ -35,6 +35,44 @@ class ResentOrdersTest {
     }
 
     @Test
+    void howeverLongAfterTheLoginThatIs() {
+        BareClient second = resume(first, 2);
+        venue.runMillis(5_000);
+
+        expectLate(outcome(second, Messages.order(1)));
+    }
+
+    @Test
+    void evenIfTheClientHasHungUpMeanwhile() {
+        BareClient second = resume(first, 2);
+        venue.runMillis(5_000);
+        second.link.close();
+        venue.runMillis(20);
+
+        expectLate(outcome(resume(second, 1), Messages.order(1)));
+    }
+
+    @Test
+    void norDoesOneThatHasWaitedInTheSocketOfAFrontEndThatStoodStill() {
+        venue.frontEnd(1).frozen = true;
+        first.request(Messages.order(1));
+        venue.runMillis(2_500);
+        venue.frontEnd(1).wakeBeforeReading();
+        venue.runMillis(50);
+
+        expectLate(first.last());
+    }
+
+    @Test
+    void aRestartedProgramThatAsksForNoOldResponseTradesAtOnce() {
+        first.reset.run();
+        venue.runMillis(5_000);
+
+        assertThat(outcome(BareClient.loggedIn(venue, 2, ALICE, 0), Messages.order(1)))
+                .isInstanceOf(Response.OrderAccepted.class);
+    }
+
+    @Test
     void norAfterAnOutageInWhichItsFrontEndDied() {
         outcome(first, Messages.order(1));
         venue.quorum = false;

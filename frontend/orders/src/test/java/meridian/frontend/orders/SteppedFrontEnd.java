@@ -75,6 +75,12 @@ final class SteppedFrontEnd extends SteppedNode {
         desks.keySet().forEach(FrontDesk::stopDraining);
     }
 
+    /** A signal ends the wait for sockets with no event, so the first cycle after a pause reads nothing. */
+    void wakeBeforeReading() {
+        frozen = false;
+        desks.keySet().forEach(desk -> desk.doWork(clock().nanoTime()));
+    }
+
     void kill() {
         frozen = true;
         desks.values().forEach(Network::close);

@@ -63,6 +63,14 @@ final class Rejections {
         }
     }
 
+    /** The venue has had no room to remember it, so another copy may yet be accepted. */
+    static void refuseIfUndecided(Response.Rejected rejection) {
+        if (rejection.reason() == RejectReason.VenueFull && !rejection.finalForTag()) {
+            throw Refusal.unavailable(
+                    "VenueFull: this copy has not been carried out; send it again later, with the same orderLinkId");
+        }
+    }
+
     /** Unless they are final, those with a passing cause say nothing about an earlier copy, so none of them reads as a wrong order. */
     static Refusal of(Response.Rejected rejection, RejectionText notation, Ids ids) {
         String text = notation.of(rejection);

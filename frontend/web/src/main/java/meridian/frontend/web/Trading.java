@@ -70,7 +70,20 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         }
 
         UnsafeBuffer once(UnsafeBuffer request) {
-            return signed.map(by -> OrderRequests.once(by, request.byteArray())).orElse(request);
+            return once(request, 0);
+        }
+
+        /** @param part tells the requests apart that are made of this one */
+        UnsafeBuffer once(UnsafeBuffer request, int part) {
+            return signed.map(by -> OrderRequests.once(by.nonce() + part, by.timestampMillis(), request.byteArray()))
+                    .orElse(request);
+        }
+
+        /** It tells the venue its timestamp even if it has no signature. */
+        UnsafeBuffer dated(UnsafeBuffer request) {
+            return signed.isPresent()
+                    ? once(request)
+                    : OrderRequests.once(ThreadLocalRandom.current().nextLong(), madeMillis, request.byteArray());
         }
     }
 
@@ -156,9 +169,10 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         }
         OrderName order = name(fields, ids);
         UnsafeBuffer request = operation.equals("amend")
-                ? OrderRequests.amend(fields, market, order)
-                : OrderRequests.cancel(fields, market, order);
-        return sendOnce(instruction, request, ids)
+                ? instruction.dated(OrderRequests.amend(fields, market, order))
+                : instruction.once(OrderRequests.cancel(fields, market, order));
+        fields.refuseUnread();
+        return send(instruction, request, ids.timelines().present())
                 .thenApply(outcome -> answer(outcome, instruction, ids, market, order.tag()));
     }
 
@@ -203,6 +217,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
                 .thenApply(outcome -> {
                     if (fields.has("orderLinkId") && outcome instanceof Response.Rejected rejection) {
                         Rejections.refuseIfUsedUp(rejection);
+                        Rejections.refuseIfUndecided(rejection);
                     }
                     if (outcome instanceof Response.Rejected rejection
                             && rejection.reason() == RejectReason.UnknownOrder) {
@@ -218,10 +233,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         for (StopTerms stop : stops) {
             Side side = order.fields().text("side").equals("Buy") ? Side.Sell : Side.Buy;
             UnsafeBuffer request = stop.request(market, side, Attachment.Order, stops.subList(0, requests.size()));
-            requests.add(order.signed()
-                    .map(by -> OrderRequests.once(
-                            by.nonce() + 1 + requests.size(), by.timestampMillis(), request.byteArray()))
-                    .orElse(request));
+            requests.add(order.once(request, 1 + requests.size()));
         }
         return requests;
     }
@@ -250,12 +262,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
     /** The venue must know the age of an order that is not fresh, in case it has forgotten an earlier copy. A signed one always says it. */
     private static UnsafeBuffer dated(Instruction instruction, UnsafeBuffer order) {
         boolean isFresh = System.currentTimeMillis() - instruction.madeMillis() < FRESH_MILLIS;
-        return instruction.signed().isPresent()
-                        || isFresh
-                        || !instruction.fields().has("orderLinkId")
-                ? instruction.once(order)
-                : OrderRequests.once(
-                        ThreadLocalRandom.current().nextLong(), instruction.madeMillis(), order.byteArray());
+        return isFresh || !instruction.fields().has("orderLinkId") ? instruction.once(order) : instruction.dated(order);
     }
 
     /** The symbol may be listed by the time another copy comes, or have been when an earlier one came. So the venue must give this outcome. */
@@ -265,6 +272,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
                 .thenApply(outcome -> {
                     Response.Rejected rejection = (Response.Rejected) outcome;
                     Rejections.refuseIfUsedUp(rejection);
+                    Rejections.refuseIfUndecided(rejection);
                     throw rejection.reason() == RejectReason.UnknownInstrument
                             ? unlisted
                             : Rejections.of(rejection, RejectionText.IN_UNITS, ids);
@@ -328,11 +336,6 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
                 OrderRequests.encode(new CancelAfterEncoder(), timer -> timer.millis(millis))
                         .byteArray(),
                 RejectionText.IN_UNITS);
-    }
-
-    private CompletableFuture<Response> sendOnce(Instruction instruction, UnsafeBuffer request, Ids ids) {
-        instruction.fields().refuseUnread();
-        return send(instruction, instruction.once(request), ids.timelines().present());
     }
 
     private JsonObject answer(Response outcome, Instruction instruction, Ids ids, Market market, String tag) {

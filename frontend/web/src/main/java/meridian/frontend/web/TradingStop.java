@@ -1,6 +1,7 @@
 package meridian.frontend.web;
 
 import io.vertx.core.json.JsonObject;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -17,19 +18,20 @@ import meridian.protocol.sbe.Side;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * One {@code trading-stop}. The new stops are placed before those that they replace are cancelled, so the position is never without.
- * If one of them is rejected, the other new ones are cancelled instead.
+ * One {@code trading-stop}. The venue accepts its stops together. Those that they replace are listed and cancelled only afterwards, so the position
+ * is never without, and of two requests that overlap the later one sees the other's.
  */
 final class TradingStop {
-    /** @param stops those that are attached to it */
-    private record Position(long size, List<OwnOrder> stops) {}
-
     private final Trading trading;
     private final Trading.Instruction instruction;
     private final Ids ids;
     private final Market market;
     private final List<StopTerms> wanted;
+    private final List<StopTerms> added;
     private final boolean isPartial;
+
+    /** Each stop that is sent has a nonce of its own. */
+    private int stopsSent;
 
     TradingStop(Trading trading, Trading.Instruction instruction) {
         this.trading = trading;
@@ -38,6 +40,7 @@ final class TradingStop {
         ids = trading.markets().ids();
         market = trading.perpetual(fields);
         wanted = StopTerms.ofPosition(fields, market);
+        added = wanted.stream().filter(stop -> stop.trigger() != 0).toList();
         isPartial = StopTerms.isPartial(fields);
         fields.allow("positionIdx", "0");
         fields.allow("reduceOnly", "true");
@@ -47,26 +50,28 @@ final class TradingStop {
     CompletableFuture<JsonObject> run() {
         CompletableFuture<JsonObject> answer = trading.ids("create", instruction)
                 .thenCompose(known -> useSignatureUp())
-                .thenCompose(done -> Refusal.after(
-                        KeySession.DEADLINE_NANOS,
-                        trading.queries().askForOrders(instruction.key(), this::position),
-                        Refusal::notCarriedOut))
-                .thenCompose(this::replaceStops);
+                .thenCompose(begun -> Refusal.after(
+                                KeySession.DEADLINE_NANOS,
+                                trading.queries().askForOrders(instruction.key(), this::closingSide),
+                                Refusal::notCarriedOut)
+                        .thenCompose(this::place)
+                        .thenCompose(placed -> cancelReplaced(begun, placed)));
         return Refusal.after(KeySession.UNKNOWN_NANOS, answer, Refusal::unknownOutcome);
     }
 
     /** A query that follows it reflects all that the key has been told. */
-    private CompletableFuture<Void> useSignatureUp() {
+    private CompletableFuture<Response> useSignatureUp() {
         trading.tellOfLoss(instruction, List.of(""));
         UnsafeBuffer once = OrderRequests.once(instruction.signed().orElseThrow(), new byte[0]);
-        return trading.send(instruction, once, ids.timelines().present()).thenAccept(outcome -> {
+        return trading.send(instruction, once, ids.timelines().present()).thenApply(outcome -> {
             if (outcome instanceof Response.Rejected rejection) {
                 throw Rejections.of(rejection, RejectionText.IN_UNITS, ids);
             }
+            return outcome;
         });
     }
 
-    private Position position(GuestQueries venue) {
+    private Side closingSide(GuestQueries venue) {
         long size = venue.account(0).positions().stream()
                 .filter(held -> held.instrumentId() == market.id())
                 .mapToLong(AccountStatement.Position::size)
@@ -74,62 +79,130 @@ final class TradingStop {
         if (size == 0) {
             throw Refusal.badParameter("the account has no position on " + market.symbol());
         }
-        return new Position(
-                size,
-                venue.openOrders(0, market.id()).stream()
-                        .filter(order -> order.attachTo() == Attachment.Position)
-                        .toList());
+        return size > 0 ? Side.Sell : Side.Buy;
     }
 
-    private CompletableFuture<JsonObject> replaceStops(Position position) {
-        Side side = position.size() > 0 ? Side.Sell : Side.Buy;
-        List<StopTerms> added =
-                wanted.stream().filter(stop -> stop.trigger() != 0).toList();
-        return sendAll(added.stream()
-                        .map(stop ->
-                                stop.request(market, side, Attachment.Position, added.subList(0, added.indexOf(stop)))))
-                .thenCompose(outcomes -> IntStream.range(0, added.size())
-                        .filter(index -> outcomes.get(index) instanceof Response.Rejected)
-                        .mapToObj(index -> trading.refusalOf(added.get(index), outcomes.get(index), market, ids))
-                        .findFirst()
-                        .map(refusal -> cancel(accepted(outcomes))
-                                .thenCompose(done -> CompletableFuture.<JsonObject>failedFuture(refusal)))
-                        .orElseGet(() -> cancel(position.stops().stream()
-                                .filter(this::isReplaced)
-                                .map(OwnOrder::name))));
+    /** Gives their acceptances, or fails. Before cluster version 7 the venue calls the last one's claim to the others an invalid field. */
+    private CompletableFuture<List<Response>> place(Side side) {
+        return sendStops(side, true).thenCompose(outcomes -> {
+            if (outcomes.stream().noneMatch(Response.Rejected.class::isInstance)) {
+                return CompletableFuture.completedFuture(outcomes);
+            }
+            if (added.size() > 1 && isRejected(outcomes.get(added.size() - 1), RejectReason.InvalidField)) {
+                return placeSingly(side);
+            }
+            throw firstRefusal(outcomes);
+        });
     }
 
-    /** As at Bybit, stops for a part of the position add up. */
-    private boolean isReplaced(OwnOrder old) {
-        return wanted.stream()
-                .anyMatch(stop -> stop.kind() == old.triggerKind()
-                        && (stop.trigger() == 0 || !isPartial || stop.quantity() == StopTerms.whole(market)));
+    /** One may then trigger before another's rejection has it cancelled, and the answer must not be a rejection. */
+    private CompletableFuture<List<Response>> placeSingly(Side side) {
+        return sendStops(side, false).thenCompose(outcomes -> {
+            List<Response.OrderAccepted> accepted = outcomes.stream()
+                    .filter(Response.OrderAccepted.class::isInstance)
+                    .map(Response.OrderAccepted.class::cast)
+                    .toList();
+            if (accepted.size() == added.size()) {
+                return CompletableFuture.completedFuture(outcomes);
+            }
+            Refusal refusal = firstRefusal(outcomes);
+            return cancel(accepted.stream()
+                            .map(stop -> OrderName.of(instruction.key().sessionId(), stop.orderRef())))
+                    .thenApply(cancels -> {
+                        boolean isUndone = IntStream.range(0, accepted.size())
+                                .allMatch(index -> cancels.get(index) instanceof Response.OrderCancelled cancelled
+                                        && cancelled.quantity()
+                                                == accepted.get(index).quantity());
+                        throw isUndone
+                                ? refusal
+                                : Refusal.unknownOutcome(
+                                        refusal.getMessage()
+                                                + "; but another of these stops was accepted and may have traded, so fetch the position");
+                    });
+        });
     }
 
-    private Stream<OrderName> accepted(List<Response> outcomes) {
-        return outcomes.stream()
-                .filter(Response.OrderAccepted.class::isInstance)
-                .map(outcome ->
-                        OrderName.of(instruction.key().sessionId(), ((Response.OrderAccepted) outcome).orderRef()));
+    private CompletableFuture<List<Response>> sendStops(Side side, boolean together) {
+        List<UnsafeBuffer> requests = new ArrayList<>();
+        for (StopTerms stop : added) {
+            List<StopTerms> before = added.subList(0, requests.size());
+            boolean waitsForLast = together && before.size() < added.size() - 1;
+            UnsafeBuffer request =
+                    stop.request(market, side, waitsForLast ? Attachment.Order : Attachment.Position, before);
+            OrderRequests.attachStops(request, together && !waitsForLast ? before.size() : 0);
+            requests.add(instruction.once(request, ++stopsSent));
+        }
+        return sendAll(requests, instruction.receivedNanos());
     }
 
-    private CompletableFuture<JsonObject> cancel(Stream<OrderName> orders) {
-        return sendAll(orders.map(order -> OrderRequests.cancel(market.id(), order)))
-                .thenApply(outcomes -> {
-                    if (outcomes.stream()
-                            .anyMatch(outcome -> outcome instanceof Response.Rejected rejection
-                                    && rejection.reason() != RejectReason.UnknownOrder)) {
+    private Refusal firstRefusal(List<Response> outcomes) {
+        int index = 0;
+        while (!(outcomes.get(index) instanceof Response.Rejected)) {
+            index++;
+        }
+        Response.Rejected rejection = (Response.Rejected) outcomes.get(index);
+        if (rejection.reason() == RejectReason.UnknownOrder) {
+            return Refusal.notCarriedOut(); // A login between the stops has cancelled the first.
+        }
+        boolean isOfAnother = rejection.reason() == RejectReason.WouldTrigger && rejection.detail() != 0;
+        return trading.refusalOf(added.get(isOfAnother ? (int) rejection.detail() - 1 : index), rejection, market, ids);
+    }
+
+    /** An order's ID is the number of the record that accepted it. */
+    private CompletableFuture<JsonObject> cancelReplaced(Response begun, List<Response> placed) {
+        if (wanted.stream().noneMatch(this::replacesOthers)) {
+            return CompletableFuture.completedFuture(new JsonObject());
+        }
+        long through = (placed.isEmpty() ? begun : placed.get(placed.size() - 1)).sequence();
+        return trading.queries()
+                .askForOrders(instruction.key(), venue -> venue.openOrders(0, market.id()))
+                .thenCompose(open -> cancel(wanted.stream()
+                        .filter(this::replacesOthers)
+                        .flatMap(stop -> replacedBy(stop, open, through, placed))))
+                .handle((cancels, failure) -> {
+                    if (failure != null
+                            || cancels.stream()
+                                    .anyMatch(outcome -> outcome instanceof Response.Rejected
+                                            && !isRejected(outcome, RejectReason.UnknownOrder))) {
                         throw Refusal.unknownOutcome();
                     }
                     return new JsonObject();
                 });
     }
 
+    /** As at Bybit, stops for a part of the position add up. */
+    private boolean replacesOthers(StopTerms stop) {
+        return stop.trigger() == 0 || !isPartial || stop.quantity() == StopTerms.whole(market);
+    }
+
+    /** The newest stays. That is another key's if its stops came between these, and its request has then not seen these. */
+    private Stream<OrderName> replacedBy(StopTerms stop, List<OwnOrder> open, long through, List<Response> placed) {
+        List<OwnOrder> ofItsKind = open.stream()
+                .filter(order -> order.attachTo() == Attachment.Position
+                        && order.triggerKind() == stop.kind()
+                        && order.orderId() <= through)
+                .toList();
+        long kept = stop.trigger() == 0
+                ? Long.MAX_VALUE
+                : ofItsKind.stream()
+                        .mapToLong(OwnOrder::orderId)
+                        .reduce(placed.get(added.indexOf(stop)).sequence(), Math::max);
+        return ofItsKind.stream().filter(order -> order.orderId() < kept).map(OwnOrder::name);
+    }
+
+    private CompletableFuture<List<Response>> cancel(Stream<OrderName> orders) {
+        return sendAll(
+                orders.map(order -> OrderRequests.cancel(market.id(), order)).toList(), System.nanoTime());
+    }
+
+    private static boolean isRejected(Response outcome, RejectReason reason) {
+        return outcome instanceof Response.Rejected rejection && rejection.reason() == reason;
+    }
+
     /** Some may have been carried out if it fails, so no failure may say otherwise. */
-    private CompletableFuture<List<Response>> sendAll(Stream<UnsafeBuffer> requests) {
+    private CompletableFuture<List<Response>> sendAll(List<UnsafeBuffer> requests, long receivedNanos) {
         List<CompletableFuture<Response>> outcomes = trading.sessions()
-                .sendInARow(
-                        instruction.key(), requests.toList(), ids.timelines().present(), System.nanoTime());
+                .sendInARow(instruction.key(), requests, ids.timelines().present(), receivedNanos);
         return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
                 .handle((all, failure) -> {
                     if (failure != null) {

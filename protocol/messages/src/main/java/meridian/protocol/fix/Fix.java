@@ -14,6 +14,8 @@ public final class Fix {
     public static final String VENUE = "MERIDIAN";
 
     /** The CompID of the session in which a firm fetches reports by their numbers. */
+    public static final String OPERATOR = "MERIDIAN-OPERATOR";
+
     public static final String RECOVERY = "MERIDIAN-RECOVERY";
 
     /** The CompID of order entry. */

@@ -130,11 +130,27 @@ class ReportRecoveryTest extends DropCopyScene {
             assertThatThrownBy(() -> fetch(recovery, 4, 4)).hasMessageContaining("only through number 2");
             assertThat(fetch(recovery, 3, 3)).hasSize(1);
         }
+    }
 
-        for (String program : List.of(firmsName, "BOOKS", "RISK")) {
-            assertThat(fetch(new ReportClient(venue, venue, frontEnds, FIRM, program, PASSWORD), 4, 4))
-                    .hasSize(1);
-        }
+    @Test
+    void andSoIsEachThatSharesAGivenName() {
+        loseHistoryAndTradeTwice();
+        ReportClient first = recoveryBy("BOOKS");
+        fetch(first, 3, 3);
+        venue.run(20);
+
+        assertThatThrownBy(() -> fetch(recoveryBy("BOOKS"), 4, 4)).hasMessageContaining("only through number 2");
+        assertThat(fetch(first, 4, 4)).hasSize(1);
+    }
+
+    @Test
+    void butTheOperatorsCommandOnlyOnce() {
+        loseHistoryAndTradeTwice();
+        assertThatThrownBy(() -> fetch(recoveryBy(Fix.OPERATOR), 4, 4)).hasMessageContaining("only through number 2");
+        fetch(recoveryBy(Fix.OPERATOR), 3, 3);
+        venue.run(20);
+
+        assertThat(fetch(recoveryBy(Fix.OPERATOR), 4, 4)).hasSize(1);
     }
 
     @Test
@@ -186,26 +202,34 @@ class ReportRecoveryTest extends DropCopyScene {
         loseHistoryTwiceAndBetweenTell("RISK");
 
         assertThatThrownBy(() -> fetch(recoveryBy("BOOKS"), 5, 5)).hasMessageContaining("only through number 2");
-        assertThat(fetch(recoveryBy("BOOKS"), 3, 6)).hasSize(4);
-        assertThat(fetch(recoveryBy("BOOKS"), 6, 6)).hasSize(1);
+        ReportClient books = recoveryBy("BOOKS");
+        assertThat(fetch(books, 3, 6)).hasSize(4);
+        assertThat(fetch(books, 6, 6)).hasSize(1);
     }
 
     @Test
-    void oneThatHasDealtWithTheFirstIsToldOnlyOfTheSecond() {
+    void norFromOneThatHasTheNameOfAnotherWhichDealtWithTheFirst() {
         loseHistoryTwiceAndBetweenTell("RISK");
 
-        assertThatThrownBy(() -> fetch(recoveryBy("RISK"), 6, 6)).hasMessageContaining("only through number 4");
-        assertThat(fetch(recoveryBy("RISK"), 5, 6)).hasSize(2);
-        assertThat(fetch(recoveryBy("RISK"), 6, 6)).hasSize(1);
+        assertThatThrownBy(() -> fetch(recoveryBy("RISK"), 5, 6)).hasMessageContaining("only through number 2");
+    }
+
+    @Test
+    void aNameThatIsRememberedAndHasDealtWithTheFirstIsToldOnlyOfTheSecond() {
+        loseHistoryTwiceAndBetweenTell(Fix.OPERATOR);
+
+        assertThatThrownBy(() -> fetch(recoveryBy(Fix.OPERATOR), 6, 6)).hasMessageContaining("only through number 4");
+        assertThat(fetch(recoveryBy(Fix.OPERATOR), 5, 6)).hasSize(2);
+        assertThat(fetch(recoveryBy(Fix.OPERATOR), 6, 6)).hasSize(1);
         assertThatThrownBy(() -> fetch(recoveryBy("BOOKS"), 5, 5)).hasMessageContaining("only through number 2");
     }
 
     @Test
     void andAThirdDoesNotHideTheSecondFromIt() {
-        loseHistoryTwiceAndBetweenTell("RISK");
+        loseHistoryTwiceAndBetweenTell(Fix.OPERATOR);
         loseHistoryAndTradeTwice(11);
 
-        assertThatThrownBy(() -> fetch(recoveryBy("RISK"), 7, 7)).hasMessageContaining("only through number 4");
+        assertThatThrownBy(() -> fetch(recoveryBy(Fix.OPERATOR), 7, 7)).hasMessageContaining("only through number 4");
     }
 
     private void loseHistoryTwiceAndBetweenTell(String program) {
