@@ -212,7 +212,19 @@ async function requestsForOnePositionsStopsThatOverlapLeaveOneOfEachKind() {
   }
 }
 
+async function aResentStopForAPartIsNotAddedAgain() {
+  const holder = await newTrader(292);
+  await place(holder, PERPETUAL, 'buy', 0.05, 60_100);
+  const protect = (amount) => patiently(() => holder.createOrder(PERPETUAL, 'market', 'sell', amount, undefined, { stopLossPrice: 50_000, takeProfitPrice: 70_000 }));
+  const isCopy = (failure) => assert.match(failure.message, /110072/);
+  await protect(0.01).catch(isCopy);
+  await assert.rejects(protect(0.01), /110072/);
+  await protect(0.02).catch(isCopy);
+  assert.deepEqual((await patiently(() => holder.fetchOpenOrders(PERPETUAL))).map(({ amount }) => amount).sort(), [0.01, 0.01, 0.02, 0.02]);
+}
+
 await play(
+  aResentStopForAPartIsNotAddedAgain,
   requestsForOnePositionsStopsThatOverlapLeaveOneOfEachKind,
   noFieldOfAnOrderIsIgnored,
   anAmendmentMayRepeatAStopsTerms,

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
@@ -19,6 +20,7 @@ import meridian.protocol.sbe.MarginMode;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.MoveFundsEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
+import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.ReplaceAccountOrderEncoder;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
 import meridian.protocol.sbe.ReplaceStopEncoder;
@@ -68,7 +70,7 @@ public final class TraderClient implements AutoCloseable {
      * Places an order on a perpetual with up to four stops on the other side, such as a take-profit and a stop-loss. They become
      * reduce-only, are armed by the order's first fill, and end with the order or its position. If any of these is rejected, none stays.
      *
-     * @return the order's acceptance, and then those of its stops. It fails with the rejection that caused any others
+     * @return the order's acceptance, and then those of its stops. It fails as the order does, unless that only lacked a stop: then as that stop does
      */
     public CompletableFuture<List<Response.OrderAccepted>> placeWithStops(Order order, Order... stops) {
         if (stops.length > MOST_STOPS) {
@@ -83,11 +85,23 @@ public final class TraderClient implements AutoCloseable {
                 session.callInARow(Response.OrderAccepted.class, requests);
         return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
                 .handle((all, failure) -> {
+                    outcomes.get(stops.length)
+                            .exceptionallyCompose(why -> lacksAStop(why)
+                                    ? CompletableFuture.completedFuture(null)
+                                    : CompletableFuture.failedFuture(why))
+                            .join();
                     List<Response.OrderAccepted> accepted = new ArrayList<>(
                             outcomes.stream().map(CompletableFuture::join).toList());
                     accepted.add(0, accepted.remove(stops.length));
                     return List.copyOf(accepted);
                 });
+    }
+
+    private static boolean lacksAStop(Throwable failure) {
+        return (failure instanceof CompletionException ? failure.getCause() : failure)
+                        instanceof RejectedException rejected
+                && rejected.rejection() != null
+                && rejected.rejection().reason() == RejectReason.UnknownOrder;
     }
 
     /**

@@ -79,8 +79,14 @@ class LeverageTest {
                             .join())
                     .hasMessageContaining("InvalidTriggerPrice");
             List<Response.OrderAccepted> bracket = trader.placeWithStops(
-                            buy, sell.when(Trigger.stop(2 * far)), sell.when(Trigger.takeProfit(6 * far)))
+                            buy.withTag("entry"),
+                            sell.when(Trigger.stop(2 * far)),
+                            sell.when(Trigger.takeProfit(6 * far)))
                     .join();
+            assertThatThrownBy(() -> trader.placeWithStops(buy.withTag("entry"), sell.when(Trigger.stop(-1)))
+                            .join())
+                    .as("a copy is told of its order, whatever becomes of its stops")
+                    .hasMessageContaining("DuplicateTag");
             Response trail = trader.place(sell.when(Trigger.trailing(far)).endingWithPosition())
                     .join();
 

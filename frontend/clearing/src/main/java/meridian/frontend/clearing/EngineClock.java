@@ -78,6 +78,9 @@ final class EngineClock {
     /** The MsgSeqNum of the answer that last showed the clock to have lost time. */
     private long lossShownBy;
 
+    /** All that it has lost while a message from before the loss could still be missing. */
+    private long lostMillis;
+
     /** What the core takes the difference to be, at most. It has counted the Logon's delay. */
     private long toldApartMillis;
 
@@ -123,6 +126,7 @@ final class EngineClock {
         hasJumped = false;
         leastApartMillis = Math.max(leastApartMillis, provenMillis);
         if (provenMillis > mostApartMillis) {
+            lostMillis += apartMillis - mostApartMillis;
             mostApartMillis = apartMillis;
             lossShownBy = msgSeqNum;
         }
@@ -156,6 +160,7 @@ final class EngineClock {
      * @param actedOn the MsgSeqNum up to which it has
      */
     Correction takeCorrection(long actedOn, long nowNanos) {
+        lostMillis = actedOn < lossShownBy ? lostMillis : 0;
         long lossMillis = mostApartMillis - toldApartMillis;
         if (Math.abs(lossMillis) <= DOUBT_MILLIS
                 || hasJumped
@@ -173,6 +178,9 @@ final class EngineClock {
     Sent sent(FixMessage message, long nowNanos) {
         long ageMillis =
                 apartMillis - mostApartMillis + millisSinceFirstCopy(message, message.epochMilli(Tag.SENDING_TIME));
+        if (message.flag(Tag.POSS_DUP_FLAG) && message.integer(Tag.MSG_SEQ_NUM) < lossShownBy) {
+            ageMillis += lostMillis; // Its OrigSendingTime may be by the clock as it was.
+        }
         return new Sent(nowNanos - toNanos(ageMillis), leastApartMillis, mostApartMillis);
     }
 

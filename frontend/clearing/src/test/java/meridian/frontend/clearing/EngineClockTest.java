@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import meridian.protocol.fix.Fix;
 import meridian.protocol.fix.FixReader;
 import meridian.protocol.fix.FixWriter;
+import meridian.protocol.fix.Tag;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +22,7 @@ class EngineClockTest {
     private EngineClock clock;
     private long delayMillis;
     private long aheadMillis;
+    private long msgSeqNum = 2;
 
     @ParameterizedTest
     @CsvSource({
@@ -59,6 +61,29 @@ class EngineClockTest {
     }
 
     @Test
+    void aClockThatIsSetBackBetweenAGarbledOrderAndItsResendMakesItNoYounger() {
+        long testedNanos = MILLISECONDS.toNanos(6_000);
+        clock = new EngineClock(EPOCH_MILLI, 0, () -> testedNanos);
+        ageOf(Fix.HEARTBEAT, 10, body -> {});
+        long garbledNanos = MILLISECONDS.toNanos(EPOCH_MILLI + 1_000);
+
+        aheadMillis = -5_000;
+        msgSeqNum = 4;
+        ageOf(Fix.HEARTBEAT, 6_000, body -> {});
+        msgSeqNum = 5;
+        ageOf(Fix.HEARTBEAT, 6_010, clock.test(testedNanos).body());
+        msgSeqNum = 3;
+        long age = ageOf(
+                Fix.NEW_ORDER_SINGLE,
+                6_020,
+                body -> body.character(Tag.POSS_DUP_FLAG, 'Y').time(Tag.ORIG_SENDING_TIME, garbledNanos));
+
+        assertThat(age).isBetween(5_020L, 5_120L);
+        msgSeqNum = 6;
+        assertThat(ageOf(Fix.NEW_ORDER_SINGLE, 6_030, body -> {})).isLessThan(100);
+    }
+
+    @Test
     void aResetWithinTheConnectionDoesNotMakeAnOrderThatWaitsYounger() {
         long apartMillis = -EPOCH_MILLI;
         EngineClock.Sent inDoubt = new EngineClock.Sent(0, apartMillis - 4_000, apartMillis);
@@ -78,7 +103,7 @@ class EngineClockTest {
 
     private long ageOf(char type, long sentMillis, Consumer<FixWriter> body) {
         FixWriter writer = new FixWriter("ENGINE", Fix.ORDERS)
-                .begin(type, 2, MILLISECONDS.toNanos(EPOCH_MILLI + aheadMillis + sentMillis));
+                .begin(type, msgSeqNum, MILLISECONDS.toNanos(EPOCH_MILLI + aheadMillis + sentMillis));
         body.accept(writer);
         long nowNanos = MILLISECONDS.toNanos(sentMillis + delayMillis);
         AtomicLong firstSentNanos = new AtomicLong();

@@ -45,7 +45,8 @@ final class CandleTopic extends Topic {
         interval = Interval.named(intervalName);
         venue.history().requireCurrent();
         trades = book.followTrades();
-        tradedNanos = venue.markets().venueNanos();
+        // This server's idea of venue time can be earlier than a trade that the book has had already.
+        tradedNanos = Math.max(venue.markets().venueNanos(), book.view(1).timeNanos());
         begin(interval.start(Documents.millis(tradedNanos), 0));
     }
 

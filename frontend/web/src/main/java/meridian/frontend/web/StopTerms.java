@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import meridian.client.query.OwnOrder;
 import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.Flag;
@@ -79,6 +80,16 @@ record StopTerms(String field, TriggerKind kind, TriggerSource source, long trig
                         .triggerPrice(trigger)
                         .pairedWith(isPaired ? -1 : 0)
                         .attachTo(attachTo));
+    }
+
+    /** Whether that order is a position's stop with these terms. */
+    boolean isOf(OwnOrder order) {
+        return order.attachTo() == Attachment.Position
+                && order.triggerKind() == kind
+                && order.triggerSource() == source
+                && order.triggerPrice() == trigger
+                && order.price() == limit
+                && order.quantity() == quantity;
     }
 
     private static List<StopTerms> read(Query request, Market market, boolean hasOwnSize) {

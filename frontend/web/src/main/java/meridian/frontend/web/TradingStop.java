@@ -79,7 +79,21 @@ final class TradingStop {
         if (size == 0) {
             throw Refusal.badParameter("the account has no position on " + market.symbol());
         }
+        refuseCopy(venue);
         return size > 0 ? Side.Sell : Side.Buy;
+    }
+
+    /** Stops for a part add up, and the request has no ID. So one that would only double them is taken for a copy. */
+    private void refuseCopy(GuestQueries venue) {
+        List<StopTerms> parts =
+                added.stream().filter(stop -> !replacesOthers(stop)).toList();
+        if (!parts.isEmpty()) {
+            List<OwnOrder> open = venue.openOrders(0, market.id());
+            if (parts.stream().allMatch(stop -> open.stream().anyMatch(stop::isOf))) {
+                throw Refusal.rejected(
+                        Rejections.DUPLICATE, "the position has these very stops already; amend them to close more");
+            }
+        }
     }
 
     /** Gives their acceptances, or fails. Before cluster version 7 the venue calls the last one's claim to the others an invalid field. */
