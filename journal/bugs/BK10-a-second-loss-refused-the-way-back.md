@@ -1,6 +1,6 @@
 # BK10: After a second loss, the documented way back was refused
 
-Status: fixed.
+Status: partly fixed. It is no longer told of a second loss, but a blank name is still refused, as in X11.
 
 Found by: the outside test of backups.
 
@@ -30,4 +30,4 @@ Such a client now gets `timeline_required`, as in [X11](X11-a-client-without-a-t
 
 ## Test
 
-`AfterAnOutageTest.oneThatGoesOnWithABlankNameFromTheSecondLossIsNotTakenToHaveLostMore` in `core/scenarios`, and `TimelineTest.afterALossSoIsAClientThatNamesNone`.
+`AfterAnOutageTest.oneThatGoesOnWithABlankNameFromTheSecondLossIsNotTakenToHaveLostMore` in `core/scenarios`, and `TimelineTest.afterALossSoIsAClientThatNamesNone`. `TimelineTest.norIsItRefused` is expected to fail.

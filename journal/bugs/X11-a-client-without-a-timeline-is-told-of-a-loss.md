@@ -1,6 +1,6 @@
 # X11: A client that names no timeline is told of a loss that it has not had
 
-Status: fixed.
+Status: partly fixed. It is no longer told of a loss, but it is still refused, and no fix of that is possible.
 
 Found by: the check before release 0.3.0 ([journal 380](../380-the-check-before-release-0-3-0.md)).
 
@@ -26,4 +26,4 @@ The venue still cannot admit such a login, but it no longer claims a loss. It an
 
 ## Test
 
-`TimelineTest.oneThatNamesNoneAndHasOnlyNewResponsesIsNotToldOfALoss`, in `frontend/orders`.
+`TimelineTest.oneThatNamesNoneAndHasOnlyNewResponsesIsNotToldOfALoss`, in `frontend/orders`. `norIsItRefused` is expected to fail.

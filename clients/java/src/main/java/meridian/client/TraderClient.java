@@ -100,7 +100,6 @@ public final class TraderClient implements AutoCloseable {
     private static boolean lacksAStop(Throwable failure) {
         return (failure instanceof CompletionException ? failure.getCause() : failure)
                         instanceof RejectedException rejected
-                && rejected.rejection() != null
                 && rejected.rejection().reason() == RejectReason.UnknownOrder;
     }
 

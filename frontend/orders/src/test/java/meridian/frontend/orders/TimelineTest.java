@@ -123,6 +123,28 @@ class TimelineTest {
     }
 
     @Test
+    @ExpectedToFail(value = "X11, BK10: it sends the login of one that has", withExceptions = AssertionError.class)
+    void norIsItRefused() {
+        restOrdersAndRestart(TimelineCause.Restored);
+        long next = resume("", 0).last().number() + 1;
+
+        assertThat(resume("", next).accepted).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "UL24: a session remembers four timelines", withExceptions = AssertionError.class)
+    void oneThatWasAwayWhileItsSessionWasUsedInFiveTimelinesHasLostNothing() {
+        long last = restOrdersAndRestart();
+        for (int restart = 0; restart < 4; restart++) {
+            resume("", 0);
+            venue.startTimeline(0);
+            venue.runMillis(20);
+        }
+
+        assertThat(resume(FIRST_TIMELINE, last + 1).accepted).isTrue();
+    }
+
+    @Test
     void aNewPasswordLetsItResumeAgain() {
         restOrdersAndRestart(TimelineCause.Restored);
         venue.changePassword(ALICE, "second");
