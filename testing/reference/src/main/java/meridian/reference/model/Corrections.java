@@ -333,7 +333,7 @@ final class Corrections {
     private void undo(Order order, Settlement.Execution execution, long fee, Payment payment) {
         order.wasAided = payment.aid() + payment.toFees + payment.toFund > 0;
         settlement.fillForFee(order, Liquidity.Bust, execution, -fee);
- settlement.coverAfterFill(order);
+        settlement.coverAfterFill(order);
         if (order.instrument.perpetual) {
             outputs.positionChanged(order, ChangeCause.Bust);
             cancelling.trimBeside(order, CancelReason.ReduceOnly);
