@@ -43,6 +43,7 @@ public final class Amendments {
         }
         if (!hasSameRates(book, listing)) {
             state.drift.onNewRates();
+            state.choices.announcePoolsOn(book.id()); // What their orders need has changed.
         }
         state.instruments.amend(book, listing, state.venue.nowNanos());
         state.distrusted.onChange(book);

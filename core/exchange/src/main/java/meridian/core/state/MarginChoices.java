@@ -297,6 +297,14 @@ public final class MarginChoices extends KeyedTable {
         state.touched.addIf(1, account(row), book(row), 0);
     }
 
+    public void announcePoolsOn(int book) {
+        forEachIsolatedPool(pool -> {
+            if (book(pool) == book) {
+                announce(pool);
+            }
+        });
+    }
+
     @Override
     protected void derive(int row) {
         owner.moveTo(account(row)).setChoosesMargin();

@@ -12,6 +12,7 @@ import meridian.core.state.Position;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.Side;
 
 /** What a bust on a perpetual does to one side's pool. It changes nothing. */
 final class BustMargins {
@@ -48,8 +49,20 @@ final class BustMargins {
         if (passesLimit) {
             return RejectReason.PositionLimit;
         }
+        if (state.version.active() >= 7
+                && choices.poolOf(account, perpetual.id()) != CROSS
+                && leavesOpeningOrders(perpetual, change)) {
+            return RejectReason.OrdersOpen;
+        }
         boolean needsChoice = choices.poolOf(account, perpetual.id()) == NONE;
         return needsChoice && !choices.fits(id, perpetual.id()) ? RejectReason.VenueFull : null;
+    }
+
+    /** What such orders need depends on the position, and nobody would be asked for the difference. */
+    private boolean leavesOpeningOrders(Instrument perpetual, long change) {
+        long size = position.size() + change;
+        return position.plain(perpetual.side(Side.Buy)) > Math.max(0, -size)
+                || position.plain(perpetual.side(Side.Sell)) > Math.max(0, size);
     }
 
     private boolean opensBeyondLimit(Instrument perpetual, long change) {
@@ -80,11 +93,18 @@ final class BustMargins {
         long kept = gain - toFees - toFund;
         long before = pool == CROSS ? position.exposure() : Math.abs(position.size());
         long after = pool == CROSS ? exposureAfter(change) : Math.abs(position.size() + change);
-        long lack = Math.max(0, needed(perpetual, now, before, after) - kept);
+        long needed = needed(perpetual, now, before, after);
+        // The fund would pay at once for what a pool with no position lacks.
+        long lack = Math.max(0, (endsFlat(pool, change) ? Math.max(needed, -now.equity()) : needed) - kept);
         long asChosen = MarginRates.moreInitial(perpetual, before, after, chosenBps) - Math.max(0, now.aboveInitial());
         long wanted = after > before ? Math.max(lack, asChosen - kept) : lack;
         long topUp = pool == CROSS ? 0 : Math.min(wanted, margin.toGiveBack(account, Assets.MARGIN_ASSET));
         return new Effect(gain, toFees, toFund, topUp, Math.max(0, lack - topUp));
+    }
+
+    private boolean endsFlat(int pool, long change) {
+        return position.size() + change == 0
+                && (pool != CROSS || margin.ofPositionsAlone(account, CROSS).positions() == 1);
     }
 
     /** The gain that leaves it no further below initial margin, maintenance margin or zero than it was. Its other losses are its own. */

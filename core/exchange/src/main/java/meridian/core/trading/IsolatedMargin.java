@@ -18,6 +18,7 @@ public final class IsolatedMargin {
     private final State state;
     private final MarginChoices choices;
     private final Position visited;
+    private final OwnMargins forTotals;
     private final Totals totals = new Totals();
 
     IsolatedMargin(State state) {
@@ -25,6 +26,7 @@ public final class IsolatedMargin {
         this.choices = state.choices;
         this.visited = new Position(state.positions);
         this.own = new OwnMargins(state);
+        this.forTotals = new OwnMargins(state);
     }
 
     /** Whether {@link OwnMargins} applies. Before, a position and its orders shared one margin. */
@@ -115,7 +117,14 @@ public final class IsolatedMargin {
         totals.clear();
         totals.setCash(choices.cash(pool));
         totals.count(perpetual, position, exposure(position), choices.chosenBps(pool));
+        totals.require(unreserved(pool, position));
         return totals;
+    }
+
+    /** See {@link OwnMargins#unreserved}. */
+    public long unreserved(int pool, Position position) {
+        boolean hasOrders = (position.buys() | position.sells()) != 0;
+        return hasOrders && keepsOrdersApart() ? forTotals.of(pool).unreserved() : 0;
     }
 
     private Instrument bookOf(int pool) {

@@ -94,7 +94,7 @@ public final class OwnMargins {
         long part = fill.closed == fill.sizeBefore ? 0 : kept - share;
         switch (fill.cause) {
             case LIQUIDATION, PAID_BUST -> choices.setOwn(pool, left);
-            case BUST -> choices.setOwn(pool, fill.opens ? left : Math.min(left, part));
+            case BUST -> choices.setOwn(pool, fill.opens ? left : Math.min(left, Math.max(part, forInitial())));
             case ORDER, OPENING_ORDER, IMPOSED -> {
                 // What an order has set aside for its own cost pays for that before the fund would.
                 long paidFor = money() - (fill.cause == PoolFill.Cause.OPENING_ORDER ? need() : choices.reserve(pool));
@@ -104,23 +104,21 @@ public final class OwnMargins {
                 }
             }
         }
-        if (fill.cause.mayTurnClosesIntoOpenings()) {
-            choices.setReserve(pool, Math.max(choices.reserve(pool), need() / 2));
-        }
     }
 
     private void open(PoolFill fill) {
         long rateBps = rateBps(Math.abs(position.size()));
         boolean adds = fill.sizeBefore > fill.closed;
-        long entry = bpsUp(fill.openedNotional, rateBps)
-                + (adds ? bpsUp(fill.costBefore, rateBps - rateBps(fill.sizeBefore)) : book.slack());
-        long need = need();
-        long own = Math.max(choices.own(pool) + entry, Math.min(forInitial(), money() - need));
+        long base =
+                choices.own(pool) + (adds ? bpsUp(fill.costBefore, rateBps - rateBps(fill.sizeBefore)) : book.slack());
+        long asReserved = base + bpsUp(fill.reservedNotional, rateBps) + fill.heldLoss;
+        long forLoss = Math.min(forInitial(), Math.max(asReserved, money() - need()));
+        long own = Math.max(base + bpsUp(fill.openedNotional, rateBps), forLoss);
         choices.setOwn(pool, Math.min(choices.margin(pool), own));
-        choices.setReserve(pool, Math.min(choices.reserve(pool), Math.max(forOrders(), need / 2)));
+        choices.setReserve(pool, Math.max(0, Math.min(choices.reserve(pool), forOrders())));
     }
 
-    /** For the start of version 7. It moves no money, and leaves every healthy pool healthy. */
+    /** For the start of version 7. It moves no money. */
     public void divideEveryPool() {
         choices.forEachIsolatedPool(row -> of(row).divide());
     }
@@ -131,10 +129,27 @@ public final class OwnMargins {
             choices.setOwn(pool, choices.margin(pool));
             return;
         }
-        long size = Math.abs(position.size());
-        choices.setOwn(pool, size == 0 ? 0 : Math.max(money() - need, Math.min(money(), fullMargin())));
-        long forMaintenance = MarginRates.maintenance(book, position.exposure()) - MarginRates.maintenance(book, size);
-        choices.setReserve(pool, Math.max(forOrders(), forMaintenance));
+        long own = Math.max(money() - need, Math.min(money(), fullMargin()));
+        choices.setOwn(pool, position.size() == 0 ? 0 : own);
+        choices.setReserve(pool, Math.max(0, forOrders()));
+    }
+
+    /**
+     * The maintenance margin of its orders that the reserve does not cover, which the position must then answer for. That takes higher
+     * rates, or a position that the venue has closed under its orders. No mark changes it.
+     */
+    long unreserved() {
+        long maintenance = Math.max(maintenance(book.side(Side.Buy)), maintenance(book.side(Side.Sell)));
+        return Math.max(0, maintenance - choices.reserve(pool));
+    }
+
+    private long maintenance(BookSide side) {
+        long opening = position.plain(side) - position.opposite(side);
+        if (opening <= 0) {
+            return 0;
+        }
+        long rateBps = MarginRates.maintenanceBps(book, position.opposite(side.opposite()) + opening);
+        return bpsUp(Arithmetic.ceil(choices.worth(pool, side), opening, position.plain(side)), rateBps);
     }
 
     private long money() {
@@ -168,7 +183,8 @@ public final class OwnMargins {
         long held = position.opposite(side.opposite());
         long rateBps = rateBps(held + opening);
         long worth = Math.max(choices.worth(pool, side) + moreWorth, book.up(book.referencePrice(), plain));
-        long uplift = held == 0 ? 0 : bpsUp(Math.abs(position.cost()), rateBps - rateBps(held));
+        long heldWorth = held == 0 ? 0 : Math.max(Math.abs(position.cost()), book.up(book.referencePrice(), held));
+        long uplift = bpsUp(heldWorth, rateBps - rateBps(held));
         return bpsUp(Arithmetic.ceil(worth, opening, plain), rateBps) + uplift + 2 * book.slack();
     }
 

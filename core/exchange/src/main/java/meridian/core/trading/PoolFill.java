@@ -11,12 +11,7 @@ final class PoolFill {
         IMPOSED,
         BUST,
         /** One for which money has been put into the pool or taken out. */
-        PAID_BUST;
-
-        /** Whether the position can have shrunk under orders that were to close it. */
-        boolean mayTurnClosesIntoOpenings() {
-            return this == IMPOSED || this == BUST || this == PAID_BUST;
-        }
+        PAID_BUST
     }
 
     Cause cause = Cause.ORDER;
@@ -28,6 +23,11 @@ final class PoolFill {
     long closed;
     boolean opens;
     long openedNotional;
+    /** Of the opened part, at its order's reserved mark. */
+    long reservedNotional;
+    /** What that part has lost against the reserved mark. */
+    long heldLoss;
+
     long funding;
     /** The proceeds less the fee. */
     long gain;

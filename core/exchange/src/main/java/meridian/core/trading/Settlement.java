@@ -212,6 +212,11 @@ final class Settlement {
         poolFill.closed = closed;
         poolFill.opens = closed < execution.quantity();
         poolFill.openedNotional = openedNotional;
+        long opened = execution.quantity() - closed;
+        long reservedMark = ticket.order.reservedMark();
+        poolFill.reservedNotional = ticket.instrument().up(reservedMark, opened);
+        poolFill.heldLoss =
+                ticket.instrument().up(Math.max(0, ticket.side().signed(execution.price() - reservedMark)), opened);
     }
 
     /** A division costs less than a branch that is a coin toss. */

@@ -50,6 +50,12 @@ public final class Totals {
         positions += sign;
     }
 
+    /** Adds to both margins. */
+    void require(long amount) {
+        initial += amount;
+        maintenance += amount;
+    }
+
     void copy(Totals other) {
         cash = other.cash;
         unrealised = other.unrealised;

@@ -242,6 +242,7 @@ public abstract class ExchangeView {
                         choices.leverage(row),
                         choices.positionLimit(row),
                         choices.margin(row),
+                        choices.own(row),
                         pool));
             }
         }

@@ -207,7 +207,9 @@ public final class MarginReader {
         int row = choices.rowOf(account.id(), perpetual);
         if (row != NONE) {
             boolean hasOrders = choices.isIsolated(row) && (position.buys() | position.sells()) != 0;
-            visitor.onIsolatedPool(account.id(), choices.cash(row), hasOrders, choices.liquidationCount(account, row));
+            // The visitor knows only of margin on exposures, and the same pools are unhealthy this way.
+            long cash = choices.cash(row) - (hasOrders ? margin.isolated.unreserved(row, position) : 0);
+            visitor.onIsolatedPool(account.id(), cash, hasOrders, choices.liquidationCount(account, row));
             visitPosition(perpetual, choices.isIsolated(row), margin.isolated.exposure(position));
         }
     }

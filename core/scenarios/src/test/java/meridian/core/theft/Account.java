@@ -19,8 +19,12 @@ final class Account {
     Account cross = this;
     /** Null unless it is the cross pool of an account that isolates a book. */
     Account isolated;
-    /** For an isolated pool. */
-    long chosenBps;
+    /** The part of an isolated pool's balance that its position cannot lose. */
+    long forOrders;
+    /** What its orders hold of the rest. */
+    long ownHolds;
+    /** The margin of its orders that it must answer for itself. */
+    long unreserved;
 
     long balance;
     long coins;
@@ -35,6 +39,8 @@ final class Account {
 
     /** As it stood before the current record. */
     Figures before;
+    /** It is not for an isolated pool that has had a fill earlier in the same record. */
+    boolean isKnownBefore;
 
     /** By an isolated pool to its cross pool, since then. */
     long givenBack;
@@ -158,7 +164,7 @@ final class Account {
     }
 
     private Figures figures() {
-        long worth = balance;
+        long worth = balance - forOrders;
         long initial = 0;
         long initialOfPositions = 0;
         long maintenance = 0;
@@ -170,16 +176,28 @@ final class Account {
             exposures[book.id() - 1] = exposure;
             held += position.size == 0 ? 0 : 1;
             worth += position.unrealised();
-            initial += book.listing.initial(book.mark, exposure);
+            long charged = isIsolated() ? Math.abs(position.size) : exposure;
+            initial += book.listing.initial(book.mark, charged);
             initialOfPositions += book.listing.initial(book.mark, Math.abs(position.size));
-            maintenance += book.listing.maintenance(book.mark, exposure);
+            maintenance += book.listing.maintenance(book.mark, charged);
         }
         long holds = 0;
         for (OpenOrder order : orders) {
             holds += order.hold();
         }
+        initial += orders.isEmpty() ? 0 : unreserved;
+        maintenance += orders.isEmpty() ? 0 : unreserved;
+        holds = isIsolated() ? Math.min(holds, ownHolds) : holds;
         return new Figures(
-                balance, worth, holds, initial, initialOfPositions, maintenance, exposures, held, orders.size());
+                balance - forOrders,
+                worth,
+                holds,
+                initial,
+                initialOfPositions,
+                maintenance,
+                exposures,
+                held,
+                orders.size());
     }
 
     @Override

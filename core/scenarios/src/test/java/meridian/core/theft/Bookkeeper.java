@@ -130,6 +130,10 @@ final class Bookkeeper implements OutputHandler {
         } else if (change.cause() == ChangeCause.ReversalLoss || change.cause() == ChangeCause.Bust) {
             Account paid = change.cause() == ChangeCause.Bust ? account.pool(bustedBook) : account;
             ledger.payFromFees(paid, change.assetId(), change.amount());
+        } else if (request.kind() == Request.Kind.CORRECTION && change.cause() == ChangeCause.SubAccountTransfer) {
+            ledger.gather(account, change.assetId(), change.amount());
+        } else if (change.cause() == ChangeCause.InsurancePayment && change.amount() < 0) {
+            ledger.payFromFund(account.pool(bustedBook), change.amount());
         } else if (change.cause() == ChangeCause.DepositReversal) {
             long dollars = change.assetId() == Scenario.DOLLARS ? change.amount() : 0;
             ledger.transfer(new Request(Request.Kind.TRANSFER, account, null, dollars, change.amount() - dollars));
@@ -258,10 +262,7 @@ final class Bookkeeper implements OutputHandler {
         account.orders.remove(order);
         account.waiting.remove(order);
         switch (cancelled.reason()) {
-            case ReduceOnly -> {
-                verdict.reached(Event.TRIMMED);
-                isolation.onTrimmed(account, order);
-            }
+            case ReduceOnly -> verdict.reached(Event.TRIMMED);
             case PairedOrder -> verdict.reached(Event.PARTNER_CANCELLED);
             case Expired, TimerExpired -> verdict.reached(Event.EXPIRED);
             case PositionClosed -> verdict.reached(Event.ENDED_WITH_POSITION);
@@ -294,6 +295,7 @@ final class Bookkeeper implements OutputHandler {
         } else {
             fillJudge.judge(account, fill, request, () -> ledger.settle(account, fill, request));
         }
+        isolation.onFilled(account, fill);
         if (!book.listing.perpetual() && liquidity != Liquidity.Bust) {
             book.mark = price;
         }

@@ -1,5 +1,7 @@
 package meridian.core.theft;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 import meridian.core.fixture.Sender;
 import meridian.protocol.sbe.BustTradeEncoder;
@@ -7,9 +9,14 @@ import meridian.protocol.sbe.Side;
 
 /** Plays reversals and busts, and judges them. Staff are in the group, so a bust need not be of a trade that happened. */
 final class Corrections {
+    private static final Request OF_AN_ACCOUNT = new Request(Request.Kind.CORRECTION, null, null);
+
     private final Venue venue;
     private final Ledger ledger;
     private final Verdict verdict;
+    /** By reference, the reversals of deposits to the fee balance, of which no account is told. */
+    private final Map<Long, Request> ofFees = new HashMap<>();
+
     private long busts;
 
     Corrections(Venue venue, Verdict verdict) {
@@ -19,15 +26,21 @@ final class Corrections {
     }
 
     void payFeesIn(long stake) {
+        long coins = ledger.account(1).coins;
         venue.transfer(null, Scenario.DOLLARS, 3 * stake);
-        venue.transfer(null, Scenario.COINS, ledger.account(1).coins);
+        ofFees.put(venue.send.lastReference(), new Request(Request.Kind.CORRECTION, null, null, -3 * stake, 0));
+        venue.transfer(null, Scenario.COINS, coins);
+        ofFees.put(venue.send.lastReference(), new Request(Request.Kind.CORRECTION, null, null, 0, -coins));
     }
 
     void reverse(Step step) {
         long reference = 1 + Math.floorMod(step.price().bps() + step.choice(), venue.send.lastReference());
         long fees = ledger.fees;
-        correct(() -> venue.send.reverseDeposit(reference), () -> "staff reverse deposit " + reference);
-        verdict.reachedIf(ledger.fees < fees, Event.REVERSED_AT_A_LOSS);
+        correct(
+                ofFees.getOrDefault(reference, OF_AN_ACCOUNT),
+                () -> venue.send.reverseDeposit(reference),
+                () -> "staff reverse deposit " + reference);
+        verdict.reachedIf(ledger.fees < fees && !ofFees.containsKey(reference), Event.REVERSED_AT_A_LOSS);
     }
 
     void bust(Step step, Account account, Book book) {
@@ -52,6 +65,7 @@ final class Corrections {
         long fees = ledger.fees;
         long exposure = account.exposure(book);
         correct(
+                OF_AN_ACCOUNT,
                 () -> venue.send.request(Sender.OPERATOR),
                 () -> "staff bust %d at %d on %s, between %s and account %d"
                         .formatted(quantity, price, book, account, step.other()));
@@ -60,10 +74,10 @@ final class Corrections {
         verdict.reachedIf(account.exposure(book) > exposure, Event.BUST_RAISED_AN_EXPOSURE);
     }
 
-    private void correct(Runnable sending, Supplier<String> text) {
+    private void correct(Request request, Runnable sending, Supplier<String> text) {
         long fund = ledger.fund;
-        venue.apply(new Request(Request.Kind.CORRECTION, null, null), sending, text);
-        if (ledger.fund != fund || ledger.fees < 0 || ledger.coinFees < 0) {
+        venue.apply(request, sending, text);
+        if (ledger.fund < fund || ledger.fees < 0 || ledger.coinFees < 0) {
             verdict.broken(Promise.CORRECTIONS, "the fund is %d, and the fees are %d", ledger.fund, ledger.fees);
         }
         for (Account account : ledger.accounts) {

@@ -199,11 +199,8 @@ final class ExtendedOrders {
                 new Request(Request.Kind.LEVERAGE, account, null),
                 () -> venue.send.request(account.session()),
                 () -> "%s chooses a leverage of %d%s".formatted(account, leverage, switches ? " and " + other : ""));
-        if (venue.bookkeeper.rejection() == null) {
-            account.chosenBps = Exact.ceil(1_000_000, 1, leverage);
-            if (switches) {
-                verdict.broken(Promise.ISOLATION, "%s has moved its exposure to another pool", account);
-            }
+        if (venue.bookkeeper.rejection() == null && switches) {
+            verdict.broken(Promise.ISOLATION, "%s has moved its exposure to another pool", account);
         }
         verdict.reachedIf(switches, Event.MODE_CHANGE_REFUSED);
     }

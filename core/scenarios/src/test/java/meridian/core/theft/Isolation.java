@@ -1,19 +1,21 @@
 package meridian.core.theft;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 import meridian.core.view.ExchangeView;
 import meridian.core.view.LeverageView;
+import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.Side;
 
-/** Follows the money that moves between an account's pools, of which no output tells, and judges each move. */
+/** Judges the money that moves between an account's pools, and between a position and its orders. No output tells of it, so it is read from the core. */
 final class Isolation {
     private final Ledger ledger;
     private final Verdict verdict;
 
-    // Of the record in hand. A mass quote's entries are reported only after the orders that they have trimmed.
-    private Account openedByQuote;
-    private final Map<Account, Long> trimmedHolds = new HashMap<>();
+    // The pools that have had each of these in the record in hand.
+    private final Set<Account> withOpeningOrders = new HashSet<>();
+    private final Set<Account> withFills = new HashSet<>();
+    private final Set<Account> withGrowth = new HashSet<>();
 
     Isolation(Ledger ledger, Verdict verdict) {
         this.ledger = ledger;
@@ -23,56 +25,96 @@ final class Isolation {
     /** For an order that has just passed risk, and counts in its pool. */
     void onEntered(Account pool, OpenOrder order) {
         if (pool.isIsolated() && !isClosing(pool, order)) {
-            openedByQuote = order.quote ? pool : openedByQuote;
-            pool.changed();
-            topUp(pool, Math.max(0, order.book.listing.slack() - spare(pool, order.book)));
+            withOpeningOrders.add(pool);
         }
     }
 
-    /** An earlier entry of the same mass quote may have topped the pool up for what this order held. */
-    void onTrimmed(Account pool, OpenOrder order) {
-        trimmedHolds.merge(pool, order.hold(), Long::sum);
-    }
-
-    /** Whatever else has moved is read from the core. */
-    void afterRecord(ExchangeView core, Request request, long nowNanos) {
-        for (Account pool : ledger.accounts) {
-            if (pool.isIsolated()) {
-                long margin = core.leverages(pool.id).stream()
-                        .mapToLong(LeverageView::margin)
-                        .sum();
-                if (margin < pool.balance) {
-                    giveBack(pool, pool.balance - margin, nowNanos);
-                } else if ((request.kind() == Request.Kind.LEVERAGE && request.account() == pool)
-                        || (pool == openedByQuote && margin - pool.balance <= trimmedHolds.getOrDefault(pool, 0L))
-                        || request.kind() == Request.Kind.CORRECTION) {
-                    topUp(pool, margin - pool.balance);
-                } else if (margin > pool.balance) {
-                    verdict.broken(Promise.ISOLATION, "%s has taken %d unasked", pool, margin - pool.balance);
-                }
+    /** A position that has grown has taken margin from its orders. Until the record ends, that is taken to be enough. */
+    void onFilled(Account pool, Fill fill) {
+        if (pool.isIsolated()) {
+            withFills.add(pool);
+            ledger.isGuessing = true;
+            if (fill.sign() * pool.size(fill.book()) > 0 && fill.liquidity() != Liquidity.Bust) {
+                withGrowth.add(pool);
+                pool.forOrders -= Math.max(0, pool.now().initial() - pool.now().equity());
+                pool.changed();
             }
         }
-        openedByQuote = null;
-        trimmedHolds.clear();
     }
 
-    private void topUp(Account pool, long amount) {
-        if (amount > Math.max(0, pool.cross.now().free())) {
-            verdict.broken(Promise.ISOLATION, "%s took %d from %s", pool, amount, pool.cross.now());
+    /** Whether the ledger does not know the position's margin, since a fill of this record has changed it. */
+    boolean isUnknown(Account pool) {
+        return withFills.contains(pool);
+    }
+
+    void afterRecord(ExchangeView core, Request request) {
+        for (Account pool : ledger.accounts) {
+            if (pool.isIsolated()) {
+                core.leverages(pool.id).stream()
+                        .filter(choice -> choice.instrumentId() == Scenario.ISOLATED)
+                        .forEach(choice -> follow(pool, choice, request));
+            }
         }
-        verdict.reachedIf(amount > 0, Event.POOL_TOPPED_UP);
-        ledger.move(pool.cross, pool, amount);
+        withOpeningOrders.clear();
+        withFills.clear();
+        ledger.isGuessing = false;
+        withGrowth.clear();
     }
 
-    private void giveBack(Account pool, long amount, long nowNanos) {
+    private void follow(Account pool, LeverageView choice, Request request) {
         Book book = ledger.book(Scenario.ISOLATED);
-        boolean isExposed = pool.exposure(book) > 0;
-        if (amount > pool.now().free() || (isExposed && !book.isTrusted(nowNanos))) {
-            verdict.broken(Promise.ISOLATION, "%s gave back %d with %s", pool, amount, pool.now());
+        boolean isAsked = (request.kind() == Request.Kind.LEVERAGE && request.account() == pool)
+                || request.kind() == Request.Kind.CORRECTION;
+        Figures unmoved = pool.now();
+        long ownBefore = pool.balance - pool.forOrders;
+        long taken = choice.margin() - pool.balance;
+        if (taken > 0 && !isAsked && !withOpeningOrders.contains(pool)) {
+            verdict.broken(Promise.ISOLATION, "%s has taken %d unasked", pool, taken);
         }
-        verdict.reachedIf(isExposed, Event.POOL_GAVE_BACK);
-        pool.givenBack += amount;
-        ledger.move(pool, pool.cross, amount);
+        // What a correction gathers only passes through the cross pool.
+        if (taken > Math.max(0, pool.cross.now().free()) && request.kind() != Request.Kind.CORRECTION) {
+            verdict.broken(Promise.ISOLATION, "%s took %d from %s", pool, taken, pool.cross.now());
+        }
+        if (choice.ownMargin() != ownBefore && !isAsked && !withFills.contains(pool)) {
+            verdict.broken(Promise.ISOLATION, "%s had a margin of %d, and has %d", pool, ownBefore, choice.ownMargin());
+        }
+        verdict.reachedIf(taken > 0, Event.POOL_TOPPED_UP);
+        verdict.reachedIf(taken < 0 && pool.exposure(book) > 0, Event.POOL_GAVE_BACK);
+        ledger.move(pool.cross, pool, taken);
+        pool.givenBack += Math.max(0, ownBefore - choice.ownMargin());
+        pool.forOrders = choice.margin() - choice.ownMargin();
+        pool.ownHolds = choice.ownMargin()
+                + pool.position(book).unrealised()
+                - choice.pool().equity();
+        pool.unreserved = choice.pool().maintenance() - book.listing.maintenance(book.mark, Math.abs(pool.size(book)));
+        pool.changed();
+        if (choice.ownMargin() < ownBefore && !withGrowth.contains(pool) && isLeftUnhealthy(pool, unmoved, book)) {
+            verdict.broken(Promise.ISOLATION, "%s gave back margin, and went from %s to %s", pool, unmoved, pool.now());
+        }
+        if (pool.exposure(book) > pool.before.exposures()[book.id() - 1] && !isAsked) {
+            judgePaid(pool, book);
+        }
+    }
+
+    /** What remains may be below initial margin, but keeps its share of what the position had. */
+    private static boolean isLeftUnhealthy(Account pool, Figures unmoved, Book book) {
+        Figures now = pool.now();
+        return pool.isKnownBefore
+                && pool.before.healthy()
+                && unmoved.healthy()
+                && now.worth() + book.listing.slack() + 2 < now.maintenance() - pool.unreserved;
+    }
+
+    private void judgePaid(Account pool, Book book) {
+        long holds = pool.orders.stream().mapToLong(OpenOrder::hold).sum();
+        long equity = pool.balance - holds + pool.position(book).unrealised();
+        long size = pool.size(book);
+        long longest = pool.exposure(book, Side.Buy) + Math.min(0, size);
+        long shortest = pool.exposure(book, Side.Sell) - Math.max(0, size);
+        long initial = book.listing.initial(book.mark, Math.max(longest, shortest));
+        if (equity + book.listing.slack() + 1 < initial) {
+            verdict.broken(Promise.PAID_EXPOSURE, "%s has %d with its orders, and needs %d", pool, equity, initial);
+        }
     }
 
     private static boolean isClosing(Account pool, OpenOrder order) {
@@ -81,18 +123,5 @@ final class Isolation {
                 .mapToLong(OpenOrder::open)
                 .sum();
         return plain + order.open() <= pool.size(order.book) * (order.side == Side.Buy ? -1 : 1);
-    }
-
-    private static long spare(Account pool, Book book) {
-        Listing listing = book.listing;
-        Position position = pool.position(book);
-        long size = Math.abs(position.size);
-        long exposure = pool.exposure(book);
-        long rate = Math.max(pool.chosenBps, listing.initialBps(size));
-        long entry = Exact.ceil(Math.abs(position.cost), rate, Exact.BPS)
-                - Exact.ceil(listing.up(book.mark, size), rate, Exact.BPS);
-        long initial = Exact.ceil(
-                listing.up(book.mark, exposure), Math.max(pool.chosenBps, listing.initialBps(exposure)), Exact.BPS);
-        return pool.balance - pool.now().holds() - initial - listing.slack() - Math.max(-position.unrealised(), entry);
     }
 }

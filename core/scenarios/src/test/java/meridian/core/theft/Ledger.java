@@ -27,6 +27,9 @@ final class Ledger {
     /** Dollars that honest traders lost in fills of their own orders, or of their own liquidation, and that they or the fee balance lost by corrections. */
     long honestLoss;
 
+    /** From an isolated fill to the end of its record, the margin of that position is a guess. */
+    boolean isGuessing;
+
     Ledger(Scenario scenario) {
         books = scenario.listings().stream().map(Book::new).toList();
         for (int id = 1; id <= scenario.accounts(); id++) {
@@ -89,6 +92,14 @@ final class Ledger {
         account.balance += dollars;
         account.cross.coins += amount - dollars;
         honestLoss += account.thief ? dollars : 0;
+        account.changed();
+    }
+
+    /** For either end of a move that a correction makes within a family. */
+    void gather(Account account, int asset, long amount) {
+        long dollars = asset == Scenario.DOLLARS ? amount : 0;
+        account.balance += dollars;
+        account.coins += amount - dollars;
         account.changed();
     }
 

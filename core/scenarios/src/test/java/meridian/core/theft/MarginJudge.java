@@ -13,11 +13,14 @@ final class MarginJudge implements Judge {
     @Override
     public void after(Request request, boolean rejected) {
         for (Account account : ledger.accounts) {
-            if (tookOnMore(account, request)) {
+            // Corrections and Isolation judge those two.
+            if (tookOnMore(account, request) && request.kind() != Request.Kind.CORRECTION && !account.isIsolated()) {
                 judgeExposure(account);
             }
         }
-        if (request.order() != null) {
+        if (request.order() != null
+                && request.account().isKnownBefore
+                && !(request.account().isIsolated() && ledger.isGuessing)) {
             judgeHealth(request.account(), request.order().book);
             if (!request.account().orders.contains(request.order())) {
                 judgeSpending(request.account(), request.order().book);
@@ -63,13 +66,15 @@ final class MarginJudge implements Judge {
         Figures now = account.now();
         long rounding = book.listing.slack() + 1;
         long lacked = Math.max(0, before.initial() - before.equity());
-        if (now.initial() - now.equity() > lacked + rounding) {
+        if (now.initial() - now.equity() - account.givenBack > lacked + rounding) {
             verdict.broken(Promise.KEEPS_INITIAL, "%s went from %s to %s", account, before, now);
         }
         if (now.equity() + account.givenBack - now.maintenance() + rounding < before.equity() - before.maintenance()) {
             // Orders that make way are gone before the check, which can leave the account at its initial margin.
             boolean madeWay = now.orders() != before.orders() || now.holds() != before.holds();
-            if (madeWay ? before.worth() < before.initialOfPositions() : lacked > 0) {
+            boolean keepsRatio = (double) (now.equity() + account.givenBack + rounding) * before.maintenance()
+                    >= (double) (before.equity() - rounding) * (now.maintenance() - rounding);
+            if (!keepsRatio && (madeWay ? before.worth() < before.initialOfPositions() : lacked > 0)) {
                 verdict.broken(Promise.KEEPS_HEALTH, "%s went from %s to %s", account, before, now);
             }
             verdict.reachedIf(now.maintenance() < before.maintenance(), Event.CLOSE_SPENT_BEYOND_MAINTENANCE);

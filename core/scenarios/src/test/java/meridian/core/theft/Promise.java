@@ -11,9 +11,10 @@ enum Promise {
     PAID_EXPOSURE("no request leaves an account with more exposure than its equity has paid for"),
     STAYS_HEALTHY("a healthy account's own order leaves it healthy, apart from rounding"),
     KEEPS_INITIAL("an order that does not rest leaves its account no further below initial margin than it was"),
-    KEEPS_HEALTH("below initial margin, an order that does not rest leaves its account as healthy as it was"),
+    KEEPS_HEALTH(
+            "below initial margin, an order that does not rest spends only the maintenance margin that it frees, or its share of the equity"),
     ISOLATION(
-            "an isolated pool takes only free money, only for its own account's opening order or leverage, and gives back only what it has free"),
+            "an isolated pool takes only free money, only for its own account's opening order or leverage, and its position's margin changes only with a fill or when asked"),
     OPEN_INTEREST("open interest stays within its limit"),
     OWN_TERMS(
             "an order fills at its own price or better, within its amount and its time, and for at most the listed fee"),

@@ -47,6 +47,9 @@ final class TheftJudge implements Judge {
         if (request.order() != null && !rejected) {
             slack += request.order().book.listing.slack();
         }
+        if (ledger.isGuessing) {
+            return;
+        }
         switch (marks) {
             case STILL -> judgeStill();
             case MOVING, MOVED_ONCE -> judgeMove();
@@ -155,7 +158,7 @@ final class TheftJudge implements Judge {
     private long gain() {
         long gain = cash();
         for (Account account : ledger.accounts) {
-            gain += account.thief ? Math.max(0, account.now().worth()) : 0;
+            gain += account.thief ? Math.max(0, account.now().worth()) + account.forOrders : 0;
         }
         return gain;
     }

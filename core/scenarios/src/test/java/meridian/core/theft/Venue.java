@@ -242,7 +242,7 @@ final class Venue {
         beginRequest(request);
         sending.run();
         verdict.countRecord();
-        bookkeeper.isolation.afterRecord(view, request, send.nowNanos());
+        bookkeeper.isolation.afterRecord(view, request);
         moneyJudge.after(request, bookkeeper.rejection() != null);
         endRequest();
     }
@@ -251,6 +251,7 @@ final class Venue {
         current = request;
         for (Account account : ledger.accounts) {
             account.before = account.now();
+            account.isKnownBefore = !bookkeeper.isolation.isUnknown(account);
             account.givenBack = 0;
         }
         judges.forEach(judge -> judge.before(request));
