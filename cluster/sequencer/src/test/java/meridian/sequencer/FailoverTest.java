@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
 import meridian.platform.node.LiveNode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -48,7 +50,7 @@ class FailoverTest {
 
     @Test
     void theLeadCanBeHandedToANamedMember() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             cluster.traders().forEach(Trader::keepSending);
             cluster.awaitProgress();
             String successor = cluster.followers().get(1);
@@ -65,7 +67,7 @@ class FailoverTest {
 
     @Test
     void aLeaderThatMostSubmittersCannotReachHandsOver() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             String unreachable = cluster.leader();
             try (LiveNode gateway = cluster.gatewayCutOffFrom(unreachable)) {
                 List<Trader> stranded = List.of(new Trader(gateway, 3), new Trader(gateway, 4), new Trader(gateway, 5));
@@ -80,9 +82,36 @@ class FailoverTest {
         }
     }
 
+    /** It hears this submitter's first words, and two others all the time. */
+    @Test
+    void aLeaderThatOneSubmittersBatchesDoNotReachHandsOver() throws Exception {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
+            NodeConfig leader = cluster.file().node(cluster.leader()).orElseThrow();
+            try (SlowProxy narrow = new SlowProxy(leader.serviceAddress());
+                    LiveNode gateway = LiveNode.embedded(behind(narrow, leader, cluster.file()), "gateway-2")) {
+                Trader trader = new Trader(gateway, 3);
+                cluster.await("a leader", trader::seesALeader);
+                narrow.limit(1_000);
+
+                trader.send(5_000);
+
+                cluster.await("its requests", trader::isAcknowledged);
+            }
+        }
+    }
+
+    private static ClusterConfig behind(SlowProxy proxy, NodeConfig hidden, ClusterConfig file) {
+        int port = proxy.port() - (hidden.serviceAddress().getPort() - hidden.port());
+        NodeConfig moved =
+                new NodeConfig(hidden.id(), hidden.name(), hidden.roles(), hidden.host(), port, hidden.directory());
+        return file.withNodes(file.nodes().stream()
+                .map(node -> node.equals(hidden) ? moved : node)
+                .toList());
+    }
+
     @Test
     void aLeaderThatNoDeskReachesHandsOverHoweverManyOthersDo() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3);
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3);
                 LiveNode frontEnd = cluster.cutOff("orders-1", List.of(cluster.leader()))) {
             Trader desk = new Trader(frontEnd, 3);
 
@@ -94,7 +123,7 @@ class FailoverTest {
 
     @Test
     void aSubmitterThatReachesOneSequencerDoesNotPullTheLeadFromMore() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             String leader = cluster.leader();
             List<String> followers = cluster.followers();
             try (LiveNode most = cluster.cutOff("orders-1", followers.subList(0, 1));
@@ -116,7 +145,7 @@ class FailoverTest {
 
     @Test
     void aMisledMajorityMovesVenueTimeOnlyAtAnOperatorsWord() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             String leader = cluster.leader();
             for (String member : cluster.names()) {
                 cluster.post(member, "/fault/clock", Map.of("offset_s", "3600"));
@@ -155,7 +184,7 @@ class FailoverTest {
 
     @Test
     void aLeaderWhoseClockIsAnHourAheadDoesNotDragVenueTime() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             String leader = cluster.leader();
             cluster.post(leader, "/fault/clock", Map.of("offset_s", "3600"));
             cluster.await("it to be outvoted", () -> cluster.gauge(leader, "clock_error_ms") > 3_500_000);
@@ -173,7 +202,7 @@ class FailoverTest {
 
     @Test
     void aCorruptedLeaderStepsAsideAndRebuilds() throws Exception {
-        try (Cluster cluster = Cluster.of(directory, 3)) {
+        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
             cluster.traders().forEach(Trader::keepSending);
             cluster.awaitProgress();
             String corrupted = cluster.leader();

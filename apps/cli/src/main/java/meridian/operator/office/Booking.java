@@ -41,6 +41,18 @@ public record Booking(TransferKind kind, int accountId, Asset asset, long atoms,
         return RejectReason.DuplicateReference;
     }
 
+    @Override
+    public int bytes() {
+        return DepositEncoder.BLOCK_LENGTH;
+    }
+
+    boolean hasContentsOf(Transfer other) {
+        return other.kind() == kind
+                && other.accountId() == accountId
+                && other.assetId() == asset.id()
+                && other.amount() == atoms;
+    }
+
     public String achievement() {
         String money = Catalogue.money(asset, atoms);
         return switch (kind) {
@@ -74,6 +86,9 @@ public record Booking(TransferKind kind, int accountId, Asset asset, long atoms,
                         "withdrawals are frozen, for this account or for all. See 'meridian freeze --help'" + tag;
                     case VenueShortfall ->
                         "the venue must first cover its losses. See docs/runbooks/negative-insurance-fund.md" + tag;
+                    case LossUnpaid ->
+                        "a deposit of this customer's has since been reversed at the venue's cost. Cancel the withdrawal, which repays that"
+                                + tag;
                     case UnknownAccount -> "there is no account " + accountId + tag;
                     default -> new RejectionText(money, money, money, money).of(rejection);
                 };

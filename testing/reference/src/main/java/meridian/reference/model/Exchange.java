@@ -128,7 +128,7 @@ public final class Exchange implements RecordHandler {
         clearing = new Clearing(venue, outputs);
         governance = new Governance(venue, outputs, cancelling, rollback);
         liquidation = new Liquidation(venue, outputs, cancelling, matching, settlement);
-        delisting = new Delisting(venue, cancelling, settlement);
+        delisting = new Delisting(venue, cancelling, settlement, liquidation);
 
         Markets markets = new Markets(venue, auctions, delisting);
         Transfers transfers = new Transfers(venue, outputs);
@@ -231,7 +231,7 @@ public final class Exchange implements RecordHandler {
                     venue, begins ? payload.read(new TimelineStartedDecoder()).timelineId() : venue.timelineId);
             venue.countIf(venue.isRejected && actedOn, Case.REJECTED_RECORD_IS_READ);
             if (venue.isRejected && !(actedOn && venue.version >= 5)) {
-                passOver(kind, session);
+                passOver(kind, writerId, session);
             } else if (kind == RecordKind.TICK) {
                 if (length == 0) {
                     timers.setMissed(0);
@@ -334,7 +334,13 @@ public final class Exchange implements RecordHandler {
         venue.firstTriggered = null;
     }
 
-    private static void passOver(RecordKind kind, Session session) {
+    private void passOver(RecordKind kind, int writerId, Session session) {
+        boolean ofANode = kind == RecordKind.SERVICE && Numbers.between(writerId, 1, Numbers.MAX_SMALL_ID);
+        if (venue.version >= 7 && kind == RecordKind.TICK) {
+            liquidation.onRejected(-1);
+        } else if (venue.version >= 7 && ofANode && payload.template() == LiquidateDecoder.TEMPLATE_ID) {
+            liquidation.onRejected(payload.read(new LiquidateDecoder()).accountId());
+        }
         if (kind == RecordKind.REQUEST && session != null) {
             session.requests++;
             throw new Rejection(RejectReason.RejectedByOperator, 0);
@@ -374,6 +380,9 @@ public final class Exchange implements RecordHandler {
             }
             prices.onTimelineStarted();
             clearing.onTimelineStarted(started.cause());
+            venue.hasLostRecords |= started.cause() == TimelineCause.Promoted
+                    || started.cause() == TimelineCause.Restored
+                    || started.cause() == TimelineCause.RecordsGivenUp;
             boolean says = !venue.isRejected
                     && venue.finalVersion >= 5
                     && payload.blockLength() >= TimelineStartedDecoder.BLOCK_LENGTH;
@@ -384,7 +393,11 @@ public final class Exchange implements RecordHandler {
                             ? Math.min(Math.max(0, started.missedNanos()), 1L << 60)
                             : 0);
             if (venue.finalVersion >= 6) {
-                if (started.cause() == TimelineCause.Restored || started.cause() == TimelineCause.RecordsGivenUp) {
+                boolean promotionCounts = started.cause() == TimelineCause.Promoted && venue.version >= 7;
+                venue.countIf(promotionCounts, Case.PROMOTION_LEAVES_ACCESS_UNCONFIRMED);
+                if (started.cause() == TimelineCause.Restored
+                        || started.cause() == TimelineCause.RecordsGivenUp
+                        || promotionCounts) {
                     holds.afterALoss();
                 }
                 if (says && started.unmeasured() == Flag.Yes) {

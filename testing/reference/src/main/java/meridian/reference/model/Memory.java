@@ -27,6 +27,8 @@ final class Memory {
         long highestTimedId;
         long requestEnds;
         long choices;
+        long bustDebts;
+        long earmarks;
         long transfers;
         long transferTexts;
         long accounts;
@@ -37,16 +39,17 @@ final class Memory {
 
         boolean fromVersionFive;
         boolean fromVersionSix;
+        boolean fromVersionSeven;
 
         long footprint() {
             return 650 * mostOrders
                     + HOLDING_BYTES * mostHoldings
                     + 320 * mostWaiting
                     + 160 * mostTags
-                    + 80 * (mostExpiring + mostAttached)
+                    + 80 * (mostExpiring + mostAttached + bustDebts + earmarks)
                     + 64 * (highestProtectedId + highestTimedId)
                     + 32 * requestEnds
-                    + 160 * choices
+                    + (fromVersionSeven ? 224 : 160) * choices
                     + 96 * transfers
                     + 96 * transferTexts
                     + 256 * accounts
@@ -67,6 +70,8 @@ final class Memory {
             copy.highestTimedId = highestTimedId;
             copy.requestEnds = requestEnds;
             copy.choices = choices;
+            copy.bustDebts = bustDebts;
+            copy.earmarks = earmarks;
             copy.transfers = transfers;
             copy.transferTexts = transferTexts;
             copy.accounts = accounts;
@@ -76,6 +81,7 @@ final class Memory {
             copy.highestSessionId = highestSessionId;
             copy.fromVersionFive = fromVersionFive;
             copy.fromVersionSix = fromVersionSix;
+            copy.fromVersionSeven = fromVersionSeven;
             return copy;
         }
     }
@@ -87,6 +93,7 @@ final class Memory {
     void onVersion(int version) {
         counts.fromVersionFive = version >= 5;
         counts.fromVersionSix = version >= 6;
+        counts.fromVersionSeven = version >= 7;
     }
 
     void onHeaps(IntStream announced) {

@@ -37,6 +37,8 @@ final class Venue {
     final Leverages leverages = new Leverages(this);
     final Backstop backstop = new Backstop(this);
     final Attachments attachments = new Attachments(this);
+    final BustDebts bustDebts = new BustDebts(this);
+    final Earmarks earmarks = new Earmarks(this);
     final long[] caseCounts = new long[Case.values().length];
     /** 0 before Genesis. */
     int rules;
@@ -68,9 +70,13 @@ final class Venue {
 
     long versionChangedAt;
 
+    /** The same, but counting changes to and from version 7. */
+    long anyVersionChangeAt;
+
     final Lines lines = new Lines();
 
     boolean isLaterTimeline;
+    boolean hasLostRecords;
     boolean isTimelineMeasured;
     long timelineStartNanos;
 
@@ -91,6 +97,7 @@ final class Venue {
     long nowNanos;
     long dueNanos;
     long riskSeenNanos;
+    long rollCallsStoppedUntilNanos;
 
     /** Null unless it has been worked out since the last record that could change it. */
     private Long allTrustedUntilNanos;
