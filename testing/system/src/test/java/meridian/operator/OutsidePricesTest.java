@@ -54,6 +54,46 @@ class OutsidePricesTest {
     }
 
     @Test
+    void norDoesOneThatTheExchangeRefuses() throws IOException {
+        start("BTC-PERP=kraken:BTC/USD", "WAVES-PERP=kraken:WAVES/USD");
+
+        readUntil("BTC-PERP 90000 ", "prices: kraken: ");
+    }
+
+    @Test
+    void spotAndPerpetualMarketsCanBeMixed() throws IOException {
+        start("SPOT=bybit:BTC/USDT", "PERPETUAL=bybit:BTC/USDT:USDT");
+
+        readUntil("SPOT 50002 ", "PERPETUAL 50002 ");
+    }
+
+    @Test
+    void anAnswerThatStallsIsGivenUp() throws IOException {
+        start("BTC-PERP=bitstamp:BTC/USD");
+        readUntil("BTC-PERP 60000 ");
+
+        sources.stallOneAnswer();
+
+        readUntil("prices: bitstamp: its answer has stalled");
+        readUntil("BTC-PERP 60000 ");
+    }
+
+    /** Kraken's price is the median here. Bitstamp and Bybit go on answering, and their lines must not make it look newer. */
+    @Test
+    void aMedianIsAsOldAsItsQuote() throws IOException {
+        sources.setKraken(55_000);
+        start("BTC-PERP=bitstamp:BTC/USD,bybit:BTC/USDT,kraken:BTC/USD");
+        readUntil("BTC-PERP 55000 ");
+
+        sources.takeKrakenDown();
+        long downMillis = System.currentTimeMillis();
+
+        assertThat(readUntil("BTC-PERP 55001 "))
+                .filteredOn(line -> line.startsWith("BTC-PERP 55000 "))
+                .allMatch(line -> Long.parseLong(line.split(" ", -1)[2]) <= downMillis);
+    }
+
+    @Test
     void aMistypedSourceIsRefused() throws Exception {
         start("BTC-PERP=krakken:BTC/USD");
 

@@ -4,13 +4,17 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Answers as Bitstamp, Coinbase and Kraken do, as far as ccxt needs that for tickers. Each has a bid and an ask 2 apart. */
+/** Answers as Bitstamp, Bybit, Coinbase and Kraken do, as far as ccxt needs that for tickers. Each has a bid and an ask 2 apart. Kraken lists WAVES, but refuses any request that names it. */
 final class StandInExchanges implements AutoCloseable {
     private final Map<String, String> answers = new ConcurrentHashMap<>();
+    private final AtomicBoolean stalls = new AtomicBoolean();
     private final HttpServer server;
 
     StandInExchanges(int bitstamp, int coinbase, int kraken) throws IOException {
@@ -33,20 +37,53 @@ final class StandInExchanges implements AutoCloseable {
         answers.put(
                 "/0/public/AssetPairs",
                 "{'error':[],'result':{'XXBTZUSD':{'altname':'XBTUSD','wsname':'XBT/USD','base':'XXBT','quote':'ZUSD',"
-                        + "'pair_decimals':1,'lot_decimals':8,'status':'online'}}}");
-        answers.put(
-                "/0/public/Ticker",
-                "{'error':[],'result':{'XXBTZUSD':{'b':['%s'],'a':['%s']}}}".formatted(kraken - 1, kraken + 1));
+                        + "'pair_decimals':1,'lot_decimals':8,'status':'online'},"
+                        + "'WAVESUSD':{'altname':'WAVESUSD','base':'WAVES','quote':'ZUSD','pair_decimals':1,'lot_decimals':8,'status':'online'}}}");
+        setKraken(kraken);
 
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", call -> {
-            String answer = answers.get(call.getRequestURI().getPath());
+            String answer = answerTo(call.getRequestURI());
             byte[] body = (answer == null ? "{}" : answer.replace('\'', '"')).getBytes(StandardCharsets.UTF_8);
             call.sendResponseHeaders(answer == null ? 503 : 200, body.length);
-            call.getResponseBody().write(body);
+            call.getResponseBody().write(body, 0, 1);
+            call.getResponseBody().flush();
+            if (stalls.compareAndSet(true, false)) {
+                return; // The rest never comes.
+            }
+            call.getResponseBody().write(body, 1, body.length - 1);
             call.close();
         });
         server.start();
+    }
+
+    /** Null for none. */
+    private String answerTo(URI request) {
+        String query = Objects.requireNonNullElse(request.getQuery(), "");
+        if (query.contains("WAVESUSD")) {
+            return "{'error':['EQuery:Unknown asset pair']}";
+        }
+        return request.getPath().startsWith("/v5/") ? bybit(query) : answers.get(request.getPath());
+    }
+
+    /** It has BTC/USDT on spot and as a perpetual. */
+    private static String bybit(String query) {
+        String category = query.contains("category=spot") ? "spot" : query.contains("category=linear") ? "linear" : "";
+        String row = "{'symbol':'BTCUSDT','baseCoin':'BTC','quoteCoin':'USDT','settleCoin':'USDT','status':'Trading',"
+                + "'contractType':'LinearPerpetual','deliveryTime':'0','lotSizeFilter':{},'priceFilter':{},'leverageFilter':{},"
+                + "'bid1Price':'50001','ask1Price':'50003'}";
+        return "{'retCode':0,'retMsg':'OK','result':{'category':'%s','list':[%s]}}"
+                .formatted(category, category.isEmpty() ? "" : row);
+    }
+
+    void setKraken(int middle) {
+        answers.put(
+                "/0/public/Ticker",
+                "{'error':[],'result':{'XXBTZUSD':{'b':['%s'],'a':['%s']}}}".formatted(middle - 1, middle + 1));
+    }
+
+    void stallOneAnswer() {
+        stalls.set(true);
     }
 
     private static String spread(int middle) {

@@ -5,16 +5,19 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import meridian.client.OperatorClient;
+import meridian.client.RejectedException;
 import meridian.client.SessionException;
 import meridian.client.query.QueryException;
 import meridian.client.query.ReferenceData.Instrument;
 import meridian.operator.OperatorException;
+import meridian.platform.Daemons;
 
 /** Sends the prices that another program prints to the venue, as one price feed. It outlasts any trouble in the cluster. */
 public final class PriceRelay {
@@ -35,7 +38,11 @@ public final class PriceRelay {
     private final Map<String, String> states = new ConcurrentHashMap<>();
 
     private Catalogue catalogue;
+    private CompletableFuture<Catalogue> nextCatalogue;
     private long listedAtMillis;
+    /** A symbol that was unknown, or whose price was rejected, may have been listed since. */
+    private volatile boolean mayBeOutdated;
+
     private OperatorClient feed;
     private volatile OperatorClient ended;
 
@@ -80,7 +87,7 @@ public final class PriceRelay {
             }
         } catch (OperatorException e) {
             note(symbol, e.getMessage());
-            catalogue = System.currentTimeMillis() - listedAtMillis > RELISTING_MILLIS ? null : catalogue;
+            mayBeOutdated = true;
         } catch (SessionException | QueryException e) {
             note(THE_VENUE, e.getMessage());
             ended = feed;
@@ -100,6 +107,7 @@ public final class PriceRelay {
             feed.close();
             feed = null;
             catalogue = null;
+            nextCatalogue = null;
         }
         if (feed == null) {
             feed = venue.operator();
@@ -109,7 +117,24 @@ public final class PriceRelay {
             catalogue = Catalogue.of(venue);
             listedAtMillis = System.currentTimeMillis();
         }
+        followListings();
         return feed;
+    }
+
+    /** In the background, so that one book's trouble holds up no other's prices. If no query is answered, the old listings stay. */
+    private void followListings() {
+        if (nextCatalogue != null && nextCatalogue.isDone()) {
+            catalogue = nextCatalogue.exceptionally(unanswered -> catalogue).join();
+            nextCatalogue = null;
+            listedAtMillis = System.currentTimeMillis();
+        } else if (nextCatalogue == null
+                && mayBeOutdated
+                && System.currentTimeMillis() - listedAtMillis > RELISTING_MILLIS) {
+            mayBeOutdated = false;
+            nextCatalogue = CompletableFuture.supplyAsync(
+                    () -> Catalogue.of(venue),
+                    work -> new Daemons("listings").newThread(work).start());
+        }
     }
 
     private void onOutcome(String symbol, OperatorClient used, Throwable failure) {
@@ -117,7 +142,13 @@ public final class PriceRelay {
         if (cause instanceof SessionException) {
             ended = used;
         }
-        note(symbol, cause == null ? "the venue takes its prices" : cause.getMessage());
+        if (cause instanceof RejectedException rejected) {
+            mayBeOutdated = true;
+            // The exception's own text is another for each request.
+            note(symbol, "the venue rejects its prices: " + rejected.rejection().reason());
+        } else {
+            note(symbol, cause == null ? "the venue takes its prices" : cause.getMessage());
+        }
     }
 
     private void note(String subject, String state) {

@@ -2,16 +2,27 @@ package meridian.platform.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.net.httpserver.HttpServer;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
-import java.net.HttpURLConnection;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executors;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import meridian.platform.Daemons;
+import meridian.platform.net.RequestPort;
 
 /** Figures for Prometheus, from a process that is no node and so has no admin port. */
 public final class MetricsPage {
@@ -36,18 +47,48 @@ public final class MetricsPage {
         return metrics.stream().map(Supplier::get).collect(Collectors.joining());
     }
 
-    /** Serves {@code /metrics} until the process ends. */
-    public void serve(InetSocketAddress address) throws IOException {
-        HttpServer server = HttpServer.create(address, 0);
-        server.setExecutor(Executors.newCachedThreadPool(new Daemons("metrics"))); // A slow caller holds up no other.
-        server.createContext("/metrics", exchange -> {
-            try (exchange) {
-                byte[] page = text().getBytes(UTF_8);
-                exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4");
-                exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, page.length);
-                exchange.getResponseBody().write(page);
+    /** Serves {@code /metrics} with the limits of an admin port, until the process ends or the result is closed. */
+    public RequestPort serve(InetSocketAddress address) throws IOException {
+        try {
+            return new RequestPort(
+                    address,
+                    Optional.empty(),
+                    anybody -> false,
+                    new Daemons("metrics"),
+                    (channel, place) -> channel.pipeline().addLast(new HttpServerCodec(), new OneReply()));
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    /** So nobody can queue up replies that it does not read. */
+    private final class OneReply extends SimpleChannelInboundHandler<HttpRequest> {
+        private boolean hasReplied;
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
+            if (hasReplied) {
+                return;
             }
-        });
-        server.start();
+            hasReplied = true;
+            boolean isFound =
+                    request.decoderResult().isSuccess() && request.uri().startsWith("/metrics");
+            byte[] page = (isFound ? text() : "").getBytes(UTF_8);
+            var response = new DefaultFullHttpResponse(
+                    HttpVersion.HTTP_1_1,
+                    isFound ? HttpResponseStatus.OK : HttpResponseStatus.NOT_FOUND,
+                    Unpooled.wrappedBuffer(page));
+            response.headers()
+                    .set(HttpHeaderNames.CONTENT_TYPE, "text/plain; version=0.0.4")
+                    .set(HttpHeaderNames.CONTENT_LENGTH, page.length)
+                    .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+            context.writeAndFlush(response).addListener(ChannelFutureListener.CLOSE);
+        }
+
+        /** Not logged, or anybody could fill the disk. */
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
     }
 }

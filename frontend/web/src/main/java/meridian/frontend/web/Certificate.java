@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The server's certificate and key. Each run reads their files again, and new connections get the newest pair that was sound. */
-final class Certificate implements Runnable {
+public final class Certificate implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(Certificate.class);
 
     private record Loaded(List<Buffer> files, SslContext context, Instant expiry) {}
@@ -34,7 +34,7 @@ final class Certificate implements Runnable {
     private String complaint = "";
 
     /** @throws IllegalArgumentException with the files' names and the cause */
-    Certificate(Keys.Identity identity) {
+    public Certificate(Keys.Identity identity) {
         this.identity = identity;
         load();
     }
@@ -42,6 +42,15 @@ final class Certificate implements Runnable {
     /** For any thread. */
     SSLEngine newEngine(ByteBufAllocator allocator) {
         return loaded.context().newEngine(allocator);
+    }
+
+    /** For a server of Vert.x's. */
+    public PemKeyCertOptions pem() {
+        return pemOf(loaded.files());
+    }
+
+    private static PemKeyCertOptions pemOf(List<Buffer> files) {
+        return new PemKeyCertOptions().setCertValue(files.get(0)).setKeyValue(files.get(1));
     }
 
     Instant expiry() {
@@ -81,8 +90,7 @@ final class Certificate implements Runnable {
 
     /** Vert.x reads the forms of key that OpenSSL writes for RSA and EC, as well as PKCS #8. */
     private static Loaded parse(List<Buffer> files) throws Exception {
-        PemKeyCertOptions pem =
-                new PemKeyCertOptions().setCertValue(files.get(0)).setKeyValue(files.get(1));
+        PemKeyCertOptions pem = pemOf(files);
         String alias = pem.loadKeyStore(null).aliases().nextElement();
         X509KeyManager keys = (X509KeyManager) pem.getKeyManagerFactory(null).getKeyManagers()[0];
         X509Certificate[] chain = keys.getCertificateChain(alias);

@@ -53,6 +53,8 @@ public final class OfficeCommand extends ClusterCommand {
             out().println("Serving " + listening.url(server.start(address, listening.identity())));
             new CountDownLatch(1).await();
             return 0;
+        } catch (IllegalArgumentException e) {
+            throw new OperatorException(e.getMessage(), e);
         } catch (CompletionException e) {
             throw new OperatorException(
                     "the back office cannot listen on " + listening + ": "

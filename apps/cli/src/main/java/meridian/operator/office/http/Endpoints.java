@@ -60,7 +60,7 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                 new Route("GET", "/v1/withdrawals/{reference}", List.of(), Endpoints::withdrawal),
                 new Route("POST", "/v1/withdrawals/{reference}/approve", List.of(), this::approve),
                 new Route("POST", "/v1/withdrawals/{reference}/cancel", List.of("unpaid"), this::cancel),
-                new Route("GET", "/v1/events", List.of("after", "limit", "wait"), feed::read));
+                new Route("GET", EventFeed.PATH, List.of("after", "limit", "wait"), feed::read));
     }
 
     private Reply openAccount(Call call) {

@@ -2,16 +2,19 @@ package meridian.operator.office.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.ServerSSLOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,20 +24,24 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import meridian.client.SessionException;
 import meridian.client.keys.MasterKey;
 import meridian.client.query.QueryException;
+import meridian.frontend.web.Certificate;
 import meridian.history.sql.Database;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.office.Booking;
+import meridian.operator.office.Clerk;
 import meridian.operator.office.Errand;
 import meridian.operator.office.Members;
 import meridian.operator.office.Refusal;
@@ -52,13 +59,20 @@ public final class OfficeServer implements AutoCloseable {
     private static final int MOST_BODY_BYTES = 16 << 10;
     private static final int MOST_REQUESTS = 256;
     private static final int SILENCE_SECONDS = 120;
+    private static final long TIDYING_MILLIS = 1_000;
     private static final String KEY_HEADER = "Idempotency-Key";
 
+    private record Work(ExecutorService threads, Function<Clerk, Reply> answer) {}
+
     private final Staff staff;
+    private final Optional<HistoryConnections> connections;
     private final List<Route> routes;
     private final byte[] description = readDescription();
-    private final ExecutorService workers = new ThreadPoolExecutor(
-            0, MOST_REQUESTS, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), new Daemons("office"));
+    private final Strangers strangers = new Strangers();
+    private final ExecutorService workers = newThreads("office");
+    /** They may wait for long, and must not keep a change from its thread. */
+    private final ExecutorService readersOfEvents = newThreads("office-events");
+
     private final Vertx vertx = Vertx.vertx(new VertxOptions()
             .setEventLoopPoolSize(1)
             .setFileSystemOptions(
@@ -66,31 +80,51 @@ public final class OfficeServer implements AutoCloseable {
 
     public OfficeServer(Cluster cluster, MasterKey master, int holdingAccountId, Optional<Database> history) {
         staff = new Staff(cluster);
+        connections = history.map(HistoryConnections::new);
+        connections.ifPresent(open ->
+                vertx.setPeriodic(TIDYING_MILLIS, timer -> vertx.executeBlocking(Executors.callable(open::closeOld))));
         routes = new Endpoints(
                         new Members(master, holdingAccountId),
                         new Withdrawals(holdingAccountId),
-                        new EventFeed(history, cluster.config().id()))
+                        new EventFeed(connections, cluster.config().id()))
                 .routes();
     }
 
-    /** Returns the port. */
+    private static ExecutorService newThreads(String name) {
+        return new ThreadPoolExecutor(
+                0, MOST_REQUESTS, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), new Daemons(name));
+    }
+
+    /**
+     * Returns the port.
+     *
+     * @throws IllegalArgumentException if the certificate cannot be used
+     */
     public int start(InetSocketAddress address, Optional<Keys.Identity> identity) {
         HttpServerOptions options = new HttpServerOptions()
                 .setHttp2ClearTextEnabled(false)
                 .setHandle100ContinueAutomatically(true)
                 .setIdleTimeout(SILENCE_SECONDS);
-        identity.ifPresent(files -> options.setSsl(true)
-                .setKeyCertOptions(new PemKeyCertOptions()
-                        .setCertPath(files.certificate().toString())
-                        .setKeyPath(files.privateKey().toString())));
-        return vertx.createHttpServer(options)
+        Optional<Certificate> certificate = identity.map(Certificate::new);
+        certificate.ifPresent(loaded -> options.setSsl(true).setKeyCertOptions(loaded.pem()));
+        HttpServer server = vertx.createHttpServer(options)
+                .connectionHandler(strangers::onOpen)
                 .requestHandler(this::readBody)
-                .exceptionHandler(strangers -> {})
+                .exceptionHandler(anybodys -> {})
                 .listen(address.getPort(), address.getAddress().getHostAddress())
                 .toCompletionStage()
                 .toCompletableFuture()
-                .join()
-                .actualPort();
+                .join();
+        certificate.ifPresent(loaded -> followRenewals(loaded, server, options.getSslOptions()));
+        return server.actualPort();
+    }
+
+    /** Vert.x does nothing for a pair that it has already. */
+    private void followRenewals(Certificate certificate, HttpServer server, ServerSSLOptions options) {
+        vertx.setPeriodic(
+                TIDYING_MILLIS,
+                timer -> vertx.executeBlocking(Executors.callable(certificate))
+                        .compose(read -> server.updateSSLOptions(options.copy().setKeyCertOptions(certificate.pem()))));
     }
 
     private void readBody(HttpServerRequest request) {
@@ -114,17 +148,26 @@ public final class OfficeServer implements AutoCloseable {
             return;
         }
         try {
-            Supplier<Reply> work = route(request, body);
-            Future.fromCompletionStage(CompletableFuture.supplyAsync(work, workers), vertx.getOrCreateContext())
-                    .onComplete(
-                            reply -> send(request, reply),
-                            failure -> send(request, Reply.of(explain(failure.getCause()))));
+            Work work = route(request, body);
+            HttpConnection connection = request.connection();
+            Context loop = vertx.getOrCreateContext();
+            Future.fromCompletionStage(
+                            staff.admit(request.getHeader(HttpHeaders.AUTHORIZATION), Strangers.sourceOf(connection)),
+                            loop)
+                    .compose(clerk -> {
+                        strangers.leave(connection);
+                        return Future.fromCompletionStage(
+                                CompletableFuture.supplyAsync(
+                                        () -> work.answer().apply(clerk), work.threads()),
+                                loop);
+                    })
+                    .onComplete(reply -> send(request, reply), failure -> send(request, Reply.of(explain(failure))));
         } catch (RuntimeException e) {
             send(request, Reply.of(explain(e)));
         }
     }
 
-    private Supplier<Reply> route(HttpServerRequest request, String body) {
+    private Work route(HttpServerRequest request, String body) {
         String method = request.method().name();
         for (Route route : routes) {
             Matcher path = route.pattern().matcher(request.path());
@@ -139,20 +182,23 @@ public final class OfficeServer implements AutoCloseable {
                 }
                 JsonNode fields = changes ? Call.parse(body) : fieldsOf(request.params());
                 String key = changes ? idempotencyKey(request) : "";
-                String authorization = request.getHeader(HttpHeaders.AUTHORIZATION);
-                return () ->
-                        staff.as(authorization, clerk -> answer(route, new Call(new Errand(clerk), name, key, fields)));
+                return new Work(
+                        route.path().equals(EventFeed.PATH) ? readersOfEvents : workers,
+                        clerk -> answer(route, clerk, new Call(new Errand(clerk), name, key, fields)));
             }
         }
         throw Refusal.notFound("there is no such method and path; see /openapi.yaml");
     }
 
-    private static Reply answer(Route route, Call call) {
+    private Reply answer(Route route, Clerk clerk, Call call) {
         try {
             call.allowOnly(route.fields());
             return route.answer().apply(call);
         } catch (RuntimeException e) {
             Refusal refusal = explain(e);
+            if (refusal.httpStatus == 401) {
+                staff.dismiss(clerk);
+            }
             throw refusal.saysNothingWasDone() && call.errand().mayHaveActed()
                     ? Refusal.unavailable("it may have been carried out, and then: " + refusal.getMessage())
                     : refusal;
@@ -176,6 +222,9 @@ public final class OfficeServer implements AutoCloseable {
     }
 
     private static Refusal explain(Throwable failure) {
+        if (failure instanceof CompletionException) {
+            return explain(failure.getCause());
+        }
         if (failure instanceof Refusal refusal) {
             return refusal;
         }
@@ -221,6 +270,8 @@ public final class OfficeServer implements AutoCloseable {
     public void close() {
         vertx.close().await();
         workers.shutdownNow();
+        readersOfEvents.shutdownNow();
         staff.close();
+        connections.ifPresent(HistoryConnections::closeIdle);
     }
 }
