@@ -8,10 +8,9 @@ const [SPOT, PERPETUAL] = ['BTC/USD', 'BTC/USD:USD'];
 /** A perpetual at 100 that nobody else trades on, and whose mark the test sets. @param {string} coin @param {string} terms @param {...object} clients */
 async function newPerpetual(coin, terms, ...clients) {
   await meridian(`list-instrument ${coin}-PERP --price 100 --tick 0.01 --lot 1 --index-timeout-ms 600000 ${terms}`);
-  await meridian(`set-feeds ${coin}-PERP --none`);
   const symbol = `${coin}/USD:USD`;
   for (const client of clients) await eventually(async () => assert.ok((await client.loadMarkets(true))[symbol]));
-  await meridian(`set-index ${coin}-PERP 100`);
+  await meridian(`mark ${coin}-PERP 100`);
   return symbol;
 }
 
@@ -92,7 +91,7 @@ async function fundingAndClosedProfitAreThoseOfTheLedger() {
   await place(bob, symbol, 'buy', 200, 101);
   await place(bob, symbol, 'sell', 200, 103);
   await eventually(async () => {
-    await meridian('set-index FUND-PERP 100');
+    await meridian('mark FUND-PERP 100');
     // Interest alone gives less, and may have been paid before the position was opened.
     assert.ok((await alice.fetchFundingRateHistory(symbol)).some(({ fundingRate }) => fundingRate > 1e-8));
   });
@@ -137,7 +136,7 @@ async function streamedCandlesAreThoseThatCanBeFetched() {
 async function candlesOfTheMarkNeedNoTrade() {
   const trader = await newTrader(177);
   const symbol = await newPerpetual('MARK', '--index-step-bps 500', trader);
-  for (const price of [102, 99, 101]) await meridian(`set-index MARK-PERP ${price}`);
+  for (const price of [102, 99, 101]) await meridian(`mark MARK-PERP ${price}`);
 
   await eventually(async () => assert.deepEqual((await trader.fetchMarkOHLCV(symbol, '1M')).map((candle) => candle.slice(1, 5)), [[100, 102, 99, 101]]));
   assert.deepEqual(await patiently(() => trader.fetchOHLCV(symbol, '1M')), []);

@@ -9,10 +9,9 @@ let books = 0;
 async function newPerpetual(...clients) {
   const coin = `LEV${'ABCDEFG'[books++]}`;
   await meridian(`list-instrument ${coin}-PERP --price 100 --tick 0.01 --lot 1 --index-timeout-ms 60000`);
-  await meridian(`set-feeds ${coin}-PERP --none`);
   const symbol = `${coin}/USD:USD`;
   for (const client of clients) await eventually(async () => assert.ok((await client.loadMarkets(true))[symbol]));
-  const mark = (price) => meridian(`set-index ${coin}-PERP ${price}`);
+  const mark = (price) => meridian(`mark ${coin}-PERP ${price}`);
   await mark(100);
   return { symbol, mark };
 }

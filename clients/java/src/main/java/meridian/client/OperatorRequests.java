@@ -340,7 +340,7 @@ public abstract class OperatorRequests {
     }
 
     /**
-     * Replaces a book's price feeds. A perpetual needs three or more, since fewer cannot outvote a wrong one. With none, an operator sets its index.
+     * Replaces a book's price feeds. A perpetual needs three or more, since fewer cannot outvote a wrong one. With none, an operator sets its index, and it takes only closing orders.
      *
      * @param quorum more than half of them, or 0 for the least such number
      */

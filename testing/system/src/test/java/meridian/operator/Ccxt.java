@@ -19,10 +19,14 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import meridian.operator.cluster.Cluster;
 import meridian.operator.local.Launch;
 import meridian.operator.local.LocalCluster;
 import meridian.operator.local.LocalProcess;
+import meridian.operator.venue.Passwords;
+import meridian.operator.venue.Venue;
 import meridian.platform.NodeRole;
+import meridian.platform.config.ClusterFile;
 
 /** Runs the tests in testing/ccxt against a local venue, and does to the venue what they ask. */
 final class Ccxt {
@@ -33,6 +37,8 @@ final class Ccxt {
     private static final String PAUSE = "meridian pause ";
     private static final String WAKE = "meridian wake ";
     private static final String GAUGE = "meridian gauge ";
+    private static final String MARK = "meridian mark ";
+    private static final List<Integer> OWN_FEEDS = List.of(901, 902, 903);
     private static final String FIX_LOGIN = "meridian fix-login ";
     private static final Pattern SECRET = Pattern.compile("\"(?:secret|password)\" : \"([^\"]+)\"");
 
@@ -40,6 +46,9 @@ final class Ccxt {
     private final Path directory;
     private final String url;
     private final List<String> webCommand;
+
+    /** Null until the script in hand sets a mark. */
+    private SteadyFeeds feeds;
 
     /** @param webCommand starts another web server */
     Ccxt(Path directory, String url, List<String> webCommand) throws IOException {
@@ -132,6 +141,10 @@ final class Ccxt {
             assertNoFileHasASecret(directory.resolve("history-1"));
         } finally {
             end(script);
+            if (feeds != null) {
+                feeds.close();
+                feeds = null;
+            }
         }
     }
 
@@ -165,6 +178,9 @@ final class Ccxt {
                     signal(line.substring(WAKE.length()), LocalProcess::resume);
                 } else if (line.startsWith(GAUGE)) {
                     script.outputWriter().append(Long.toString(sumOverNodes(line.substring(GAUGE.length()))));
+                } else if (line.startsWith(MARK)) {
+                    String[] words = line.substring(MARK.length()).split(" ", 2);
+                    feeds().set(words[0], words[1]);
                 } else if (line.startsWith(FIX_LOGIN)) {
                     script.outputWriter().append(fixLogin(Integer.parseInt(line.substring(FIX_LOGIN.length()))));
                 } else if (line.startsWith(COMMAND)) {
@@ -180,6 +196,17 @@ final class Ccxt {
             }
         }
         return output;
+    }
+
+    private SteadyFeeds feeds() {
+        if (feeds == null) {
+            OWN_FEEDS.forEach(id -> Shell.on(directory, "open-session " + id + " --kind pricefeed"));
+            Path file = directory.resolve("cluster.toml");
+            Venue venue =
+                    new Venue(new Cluster(ClusterFile.read(file)), Passwords.beside(file), Passwords.FIRST_OPERATOR);
+            feeds = new SteadyFeeds(venue, OWN_FEEDS);
+        }
+        return feeds;
     }
 
     private String fixLogin(int sessionId) {

@@ -29,10 +29,12 @@ class NoRiskCommandsTest {
             ExampleVenue.seed(cluster.venue());
             Path home = cluster.directory();
             Shell.succeed(home, "list-instrument SOL-PERP --price 100 --tick 0.01 --lot 1 --index-timeout-ms 600000");
+            try (SteadyFeeds feeds = new SteadyFeeds(cluster.venue(), SteadyFeeds.OF_THE_EXAMPLE)) {
+                feeds.set("SOL-PERP", "100");
+                Shell.succeed(home, "order sell 7 SOL-PERP 100 --session 12");
+                Shell.succeed(home, "order buy 7 SOL-PERP 100 --session 11");
+            }
             Shell.succeed(home, "set-feeds SOL-PERP --none");
-            Shell.succeed(home, "set-index SOL-PERP 100");
-            Shell.succeed(home, "order sell 7 SOL-PERP 100 --session 12");
-            Shell.succeed(home, "order buy 7 SOL-PERP 100 --session 11");
 
             cluster.process("risk-1").stop();
 

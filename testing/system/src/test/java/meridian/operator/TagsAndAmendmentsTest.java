@@ -243,9 +243,12 @@ class TagsAndAmendmentsTest {
         openTrader(25, "110");
         openTrader(26, "100000");
         succeed("list-instrument X-PERP --price 100 --tick 0.01 --lot 0.1 --index-timeout-ms 600000");
+        try (SteadyFeeds feeds = new SteadyFeeds(cluster.venue(), SteadyFeeds.OF_THE_EXAMPLE)) {
+            feeds.set("X-PERP", "100");
+            succeed("order sell 10 X-PERP 100 -s 26");
+            succeed("order buy 10 X-PERP 100 -s 25");
+        }
         succeed("set-feeds X-PERP --none");
-        succeed("order sell 10 X-PERP 100 -s 26");
-        succeed("order buy 10 X-PERP 100 -s 25");
         succeed("set-index X-PERP 98");
         succeed("order buy 10 X-PERP 98 -s 26");
         String amendment = "amend-instrument X-PERP --initial-margin-bps 2000 --maintenance-margin-bps ";

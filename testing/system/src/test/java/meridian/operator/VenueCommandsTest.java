@@ -292,21 +292,33 @@ class VenueCommandsTest {
         succeed("deposit 22 2100000 USD --reference margin");
         succeed(
                 "list-instrument SOL-PERP --price 100 --tick 0.01 --lot 1 --tier-quantity 1000000 --max-quantity 200000 --index-timeout-ms 600000");
+        try (SteadyFeeds feeds = new SteadyFeeds(cluster.venue(), SteadyFeeds.OF_THE_EXAMPLE)) {
+            feeds.set("SOL-PERP", "100");
+            succeed("order sell 200000 SOL-PERP 100 --session 10");
+            succeed("order buy 200000 SOL-PERP 100 --session 22");
+        }
         succeed("set-feeds SOL-PERP --none");
-        succeed("order sell 200000 SOL-PERP 100 --session 10");
-        succeed("order buy 200000 SOL-PERP 100 --session 22");
 
         assertThat(refusal("set-index SOL-PERP 1000")).contains("stays at 100.00", "send it again");
         assertThat(succeed("book SOL-PERP")).contains("mark 100.00 (the index is not trusted), open interest 200000");
         await("the event", () -> risk().json().toString().contains("SOL-PERP") && risk().number("suspect_prices") == 1);
         succeed("set-index SOL-PERP 100");
 
-        // The winner is made to close for more than the loser has, while liquidation cannot step in.
+        // The winner leaves while liquidation cannot step in, so whoever is deleveraged has no profit to give up.
         succeed("halt SOL-PERP");
         refusal("set-index SOL-PERP 50");
         succeed("set-index SOL-PERP 50");
+        openTrader(29);
+        succeed("deposit 29 2100000 USD --reference other-margin");
+        try (SteadyFeeds feeds = new SteadyFeeds(cluster.venue(), SteadyFeeds.OF_THE_EXAMPLE)) {
+            feeds.set("SOL-PERP", "50");
+            succeed("auction SOL-PERP --seconds 600");
+            succeed("order buy 200000 SOL-PERP 50 --session 10");
+            succeed("order sell 200000 SOL-PERP 50 --session 29");
+            succeed("auction SOL-PERP --seconds 1");
+            await("the fund to be negative", () -> risk().number("insurance_fund") < 0);
+        }
         succeed("delist SOL-PERP");
-        await("the fund to be negative", () -> risk().number("insurance_fund") < 0);
         assertThatListingItAgainRaisesNoAlarm();
         assertThat(refusal("withdraw 12 100 USD --reference payout")).contains("negative-insurance-fund.md");
 

@@ -15,6 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -54,6 +57,10 @@ class FixOrdersTest {
     private Path stores;
     private int lastId = 100;
 
+    private final Map<Integer, Long> marks = new HashMap<>();
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    private List<OperatorClient> feeds = List.of();
+
     @BeforeAll
     void startCluster(@TempDir Path directory) {
         stores = directory.resolve("stores");
@@ -63,10 +70,15 @@ class FixOrdersTest {
         cluster.awaitReady(PATIENCE);
         ExampleVenue.seed(cluster.venue());
         frontEnds = cluster.config().serviceAddresses(NodeRole.CLEARING);
+        feeds = List.of(cluster.venue().as(2).operator(), cluster.venue().as(4).operator());
+        timer.scheduleWithFixedDelay(this::repeatMarks, 1, 1, TimeUnit.SECONDS);
     }
 
     @AfterAll
-    void stopCluster() {
+    synchronized void stopCluster() {
+        timer.shutdown();
+        marks.clear();
+        feeds.forEach(OperatorClient::close);
         cluster.close();
     }
 
@@ -128,8 +140,8 @@ class FixOrdersTest {
                                 .maxOpenInterest(10_000);
                     })
                     .join();
-            operator.setFeeds(book, List.of(), 0).join();
         }
+        setMark(book, 10_000);
         int firmId = newTrader(clearing);
         try (StockInitiator dropCopy = new StockInitiator(frontEnds, clearing);
                 StockTrader alice = stock(newTrader(clearing));
@@ -144,7 +156,7 @@ class FixOrdersTest {
             alice.expect("35=AZ|905=1", "11=long|150=0", "11=long|150=F|39=2");
 
             for (long cents : new long[] {9_800, 9_600, 9_400}) {
-                operator.indexPrice(book, cents).join();
+                setMark(book, cents);
             }
 
             alice.expect("150=F|54=2|31=93.06|58=Takeover");
@@ -159,15 +171,23 @@ class FixOrdersTest {
     }
 
     private void refreshPerpetual() {
-        // No feed runs here, so the example's prices may have aged.
+        // The example's own feeds do not run here.
         var book = cluster.venue()
                 .query(venue -> venue.reference())
                 .instrument("BTC-PERP")
                 .orElseThrow();
-        try (OperatorClient operator = cluster.venue().operator()) {
-            operator.setFeeds(book.id(), List.of(), 0).join();
-            operator.indexPrice(book.id(), book.indexPrice()).join();
-        }
+        setMark(book.id(), book.indexPrice());
+    }
+
+    /** Two of the example's three feeds are a quorum, and repeat it from now on. */
+    private synchronized void setMark(int book, long price) {
+        marks.put(book, price);
+        repeatMarks();
+    }
+
+    private synchronized void repeatMarks() {
+        marks.forEach((book, price) -> feeds.forEach(feed ->
+                feed.indexPrice(book, price).handle((done, outvoted) -> done).join()));
     }
 
     @Test

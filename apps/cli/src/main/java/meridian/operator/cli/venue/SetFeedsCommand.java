@@ -29,7 +29,9 @@ public final class SetFeedsCommand extends OperatorCommand {
             description = "The sessions of all its feeds.")
     private List<Integer> feeds = new ArrayList<>();
 
-    @Option(names = "--none", description = "Have no feeds, and set the index by hand.")
+    @Option(
+            names = "--none",
+            description = "Have no feeds, and set the index by hand. A perpetual then takes only closing orders.")
     private boolean none;
 
     @Mixin
