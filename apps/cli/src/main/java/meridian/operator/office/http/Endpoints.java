@@ -76,7 +76,7 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                         "/v1/withdrawals/{reference}/cancel",
                         List.of("unpaid", "attempt"),
                         finalised("cancel", this::cancel)),
-                new Route("GET", "/v1/events", List.of("after", "limit", "wait"), feed::read));
+                new Route("GET", EventFeed.PATH, List.of("after", "limit", "wait"), feed::read));
     }
 
     private static Function<Call, Reply> finalised(String kind, Function<Call, Reply> change) {
