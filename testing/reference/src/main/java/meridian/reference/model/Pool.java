@@ -35,10 +35,14 @@ final class Pool {
 
     /** Its initial margin, as if no leverage had been chosen. */
     long listed() {
-        return account.hasChosen ? sum(position -> position.listedInitialMargin(exposure(position))) : initial();
+        return account.hasChosen ? sum(position -> position.listedInitialMargin(exposure(position))) + unreserved() : initial();
     }
 
-    /** What a liquidation adds back to a negative equity. */
+    private long unreserved() {
+ return hasOwnMargin() ? own.unreserved() : 0;
+}
+
+/** What a liquidation adds back to a negative equity. */
     long heldForOrders() {
         return hasOwnMargin() ? own.amount - own.cash() : holds();
     }
@@ -58,11 +62,11 @@ final class Pool {
     }
 
     long initial() {
-        return isolated == null ? account.initial() : isolated.initialMargin(exposure(isolated));
+        return isolated == null ? account.initial() : isolated.initialMargin(exposure(isolated)) + unreserved();
     }
 
     long maintenance() {
-        return isolated == null ? account.maintenance() : isolated.maintenanceMargin(exposure(isolated));
+        return isolated == null ? account.maintenance() : isolated.maintenanceMargin(exposure(isolated)) + unreserved();
     }
 
     long free() {
