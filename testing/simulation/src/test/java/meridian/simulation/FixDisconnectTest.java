@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import meridian.platform.NodeRole;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.SystemTime;
 import quickfix.field.BeginSeqNo;
 import quickfix.field.BusinessRejectReason;
@@ -40,6 +42,7 @@ class FixDisconnectTest {
     private static final long SEED = 1;
 
     private static final int SESSION = 30;
+    private static final int BURST = 3_000;
 
     private final Venue venue = new Venue(SEED, Layout.SPREAD, Fabric.Tap.NONE, UnaryOperator.identity());
     private final Simulation simulation = FixSheddingTest.open(venue);
@@ -61,6 +64,35 @@ class FixDisconnectTest {
             venue.scheduler.runFor(MILLISECONDS.toNanos(50));
             resume.run();
             venue.scheduler.runFor(SECONDS.toNanos(2));
+
+            assertThat(openOrders()).isEqualTo(withIt - 1);
+        }
+    }
+
+    /** The burst is more than may be on its way to be reported, and nothing is reported after a hang-up or during a reset. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void alsoBehindABurstAndBeforeAReset(boolean resets) throws Exception {
+        setCancelOnDisconnect(Flag.No);
+        try (StockTrader trader = new StockTrader(venue, SESSION)) {
+            long withIt = placeAnOrder(trader);
+
+            List<Runnable> resume = venue.machines(node -> node.is(NodeRole.SEQUENCER)).stream()
+                    .map(sequencer -> sequencer.process().pause())
+                    .toList();
+            for (int number = 0; number < BURST; number++) {
+                trader.submit(FixSheddingTest.order(ordersPlaced++));
+            }
+            cancelAll(trader);
+            venue.scheduler.runFor(MILLISECONDS.toNanos(300));
+            if (resets) {
+                trader.resetAndGoDeaf();
+            } else {
+                trader.disconnect();
+            }
+            venue.scheduler.runFor(MILLISECONDS.toNanos(50));
+            resume.forEach(Runnable::run);
+            venue.scheduler.runFor(SECONDS.toNanos(5));
 
             assertThat(openOrders()).isEqualTo(withIt - 1);
         }
@@ -136,11 +168,15 @@ class FixDisconnectTest {
     }
 
     private static void cancelAllAndHangUp(StockTrader trader) {
+        cancelAll(trader);
+        trader.disconnect();
+    }
+
+    private static void cancelAll(StockTrader trader) {
         trader.submit(new OrderMassCancelRequest(
                 new ClOrdID("all"),
                 new MassCancelRequestType(MassCancelRequestType.CANCEL_ALL_ORDERS),
                 new TransactTime(SystemTime.getLocalDateTime())));
-        trader.disconnect();
     }
 
     private void setCancelOnDisconnect(Flag flag) {

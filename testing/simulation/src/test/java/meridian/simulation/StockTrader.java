@@ -37,7 +37,14 @@ import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.SystemTime;
 import quickfix.SystemTimeSource;
+import quickfix.field.EncryptMethod;
+import quickfix.field.HeartBtInt;
+import quickfix.field.MsgSeqNum;
 import quickfix.field.Password;
+import quickfix.field.ResetSeqNumFlag;
+import quickfix.field.SenderCompID;
+import quickfix.field.SendingTime;
+import quickfix.field.TargetCompID;
 import quickfix.field.Username;
 import quickfix.fix44.Logon;
 import quickfix.fix44.Reject;
@@ -73,6 +80,7 @@ final class StockTrader extends ApplicationAdapter implements LinkHandler, Respo
     private final StringBuilder unread = new StringBuilder();
     private final Session session;
     private final Link link;
+    private boolean isDeaf;
 
     /** Whether the venue may end its connection. */
     boolean isDone;
@@ -102,7 +110,9 @@ final class StockTrader extends ApplicationAdapter implements LinkHandler, Respo
         SimulatedNetwork network = process.newNetwork();
         link = network.connect(venue.cluster.serviceAddresses(NodeRole.CLEARING).get(frontEnd), Wire.RAW, this);
         process.run(network, nowNanos -> {
-            Assertions.assertDoesNotThrow(() -> session.next());
+            if (!isDeaf) {
+                Assertions.assertDoesNotThrow(() -> session.next());
+            }
             link.flush();
             return 0;
         });
@@ -114,6 +124,20 @@ final class StockTrader extends ApplicationAdapter implements LinkHandler, Respo
 
     void submit(Message request) {
         assertThat(session.send(request)).isTrue();
+    }
+
+    /** QuickFIX/J cannot reset within a connection, and could not follow what comes after. */
+    void resetAndGoDeaf() {
+        SessionID id = session.getSessionID();
+        Logon reset = new Logon(new EncryptMethod(0), new HeartBtInt(30));
+        reset.set(new ResetSeqNumFlag(true));
+        reset.getHeader().setString(SenderCompID.FIELD, id.getSenderCompID());
+        reset.getHeader().setString(TargetCompID.FIELD, id.getTargetCompID());
+        reset.getHeader().setInt(MsgSeqNum.FIELD, 1);
+        reset.getHeader().setUtcTimeStamp(SendingTime.FIELD, SystemTime.getLocalDateTime(), true);
+        toAdmin(reset, id);
+        send(reset.toString());
+        isDeaf = true;
     }
 
     @Override
@@ -143,6 +167,9 @@ final class StockTrader extends ApplicationAdapter implements LinkHandler, Respo
 
     @Override
     public void onFrame(Link from, DirectBuffer bytes, int offset, int length) {
+        if (isDeaf) {
+            return;
+        }
         unread.append(bytes.getStringWithoutLengthAscii(offset, length));
         for (Matcher end = CHECK_SUM.matcher(unread); end.find(); end.reset()) {
             String message = unread.substring(0, end.end());

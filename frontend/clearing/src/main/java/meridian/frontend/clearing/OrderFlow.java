@@ -96,9 +96,9 @@ final class OrderFlow implements SessionListener {
         held.clear();
     }
 
-    /** Those from before the Logon that has now been accepted were answered under other numbers. */
+    /** For as long as no report is written, as in a reset. A request is then underway only until its outcome, or the next could never go. */
     void forgetUnreported() {
-        setUnderway(0);
+        setUnderway(unanswered.size());
     }
 
     /** Unless something waits for outcomes, the connection is served only for their reports, which saves a third of its turns. */
@@ -211,6 +211,7 @@ final class OrderFlow implements SessionListener {
     boolean finish(long logon, long newestLogon, long nowNanos) {
         polledNanos = nowNanos;
         mayLogInToFinish = failure == null && newestLogon == logon && clearing.isUpToDateAsOf(nowNanos - STALL_NANOS);
+        forgetUnreported();
         passOn(logon, nowNanos);
         boolean isOver = answered == released
                 || failure != null

@@ -204,6 +204,7 @@ final class TradingSession extends SequencedSession {
 
     /** The core takes no request of a Logon that has been replaced, so the reset waits for the outcomes of those. */
     private int serveReset(long nowNanos) {
+        orders.forgetUnreported();
         int work = orders.poll(earlierLogon, this, nowNanos);
         if (connection.hasFallenSilent(nowNanos)) {
             connection.close();
