@@ -5,13 +5,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import meridian.client.OrderName;
-import meridian.protocol.QueryLimits;
 import meridian.protocol.sbe.AccountQueryEncoder;
 import meridian.protocol.sbe.ApiKeysQueryEncoder;
 import meridian.protocol.sbe.OrderQueryEncoder;
 import meridian.protocol.sbe.OrdersQueryEncoder;
 import meridian.protocol.sbe.ReferenceQueryEncoder;
-import meridian.protocol.sbe.RefusalReason;
 import meridian.protocol.sbe.SessionReportDecoder;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -36,28 +34,14 @@ public abstract class AccountQueries {
      * @param instrumentId 0 for all
      */
     public final List<OwnOrder> openOrders(int accountId, int instrumentId) {
-        List<OwnOrder> orders = new ArrayList<>();
-        for (int stepBack = 1; ; ) {
-            try {
-                List<OwnOrder> page = openOrdersAfter(
-                        accountId, instrumentId, orders.isEmpty() ? null : orders.get(orders.size() - 1));
-                orders.addAll(page);
-                if (page.size() < QueryLimits.ORDERS_PER_ANSWER) {
-                    return orders;
-                }
-                stepBack = 1;
-            } catch (QueryException e) {
-                if (!e.refusal().equals(Optional.of(RefusalReason.UnknownOrder))) {
-                    throw e;
-                }
-                orders.subList(Math.max(0, orders.size() - stepBack), orders.size())
-                        .clear();
-                stepBack *= 2;
-            }
+        OrderPages pages = new OrderPages(accountId, instrumentId);
+        while (!pages.isWhole()) {
+            pages.next(this);
         }
+        return new ArrayList<>(pages.orders());
     }
 
-    private List<OwnOrder> openOrdersAfter(int accountId, int instrumentId, OwnOrder last) {
+    final List<OwnOrder> openOrdersAfter(int accountId, int instrumentId, OwnOrder last) {
         return OwnOrder.allOf(ask(new OrdersQueryEncoder(), page -> {
             page.accountId(accountId).instrumentId((short) Math.min(instrumentId, Short.MAX_VALUE));
             if (last != null) {

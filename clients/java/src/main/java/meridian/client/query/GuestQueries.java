@@ -53,6 +53,11 @@ public final class GuestQueries extends AccountQueries implements AutoCloseable 
         return this;
     }
 
+    /** The record that the last answer reflects, and that later ones will. */
+    public long sequence() {
+        return minSequence;
+    }
+
     /** That of the last answer. */
     public long timeline() {
         return timeline;

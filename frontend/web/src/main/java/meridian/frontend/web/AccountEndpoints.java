@@ -129,7 +129,8 @@ record AccountEndpoints(
         return read(
                         reader,
                         false,
-                        (venue, ids) -> OrderList.ask(reader.key(), query, venue, markets.idsFor(query), ids))
+                        (venue, ids) -> OrderList.ask(reader.key(), query, queries, venue, markets.idsFor(query), ids))
+                .thenCompose(listing -> listing)
                 .thenCompose(found -> found.map(list -> list.page(markets, history, accepted))
                         .orElseGet(() -> past(reader, false, past -> past.endedOrders(query))));
     }

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,6 +36,8 @@ final class AccountStream implements AccountFollower.Listener, Duty {
 
     /** For heartbeats and timeouts. Responses do not wait for it. */
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private static final long QUICK_START_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     record Sources(List<InetSocketAddress> gateways, KeyQueries queries, Markets markets, LiveBooks books) {}
 
@@ -74,6 +77,8 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     private boolean walletHasChanged;
     private boolean hasEnded;
     private long throughSequence;
+    private long startNanos;
+    private long unheardSinceNanos;
     private final StreamAge age = new StreamAge(System.nanoTime());
 
     AccountStream(Key key, DutyLoop thread, Sources sources, Runnable onEnded) {
@@ -95,7 +100,16 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     }
 
     void remove(Listener listener) {
-        if (listeners.remove(listener) && listeners.isEmpty()) {
+        if (listeners.remove(listener)) {
+            unheardSinceNanos = System.nanoTime();
+            closeIfUnheard(unheardSinceNanos);
+        }
+    }
+
+    /** A client that gives up on a long start will try again, and must not begin it anew. So the stream is kept for as long as that took. */
+    private void closeIfUnheard(long nowNanos) {
+        boolean isOfNoUse = orders == null ? !isAsking : nowNanos - unheardSinceNanos >= startNanos - QUICK_START_NANOS;
+        if (listeners.isEmpty() && isOfNoUse) {
             close();
         }
     }
@@ -105,6 +119,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
         if (age.isLate(nowNanos)) {
             end(Refusal.unavailable("the account's stream has been interrupted, or is behind the venue"));
         }
+        closeIfUnheard(nowNanos);
         publish();
         return follower.doWork(nowNanos);
     }
@@ -122,24 +137,32 @@ final class AccountStream implements AccountFollower.Listener, Duty {
         throughSequence = sequence;
         unpublished.addAll(responses);
         if (orders == null && !isAsking) {
-            ask(
-                    venue -> new Start(
-                            sources.queries().ids(key, venue),
-                            new OpenOrders(venue.openOrders(0, 0), markets),
-                            venue.account(0)),
-                    start -> {
-                        ids = start.ids();
-                        if (ids.timelines().present() != follower.connectedTimeline()) {
-                            throw Refusal.restarted();
-                        }
-                        orders = start.orders();
-                        listed = start.account();
-                        positions = new PositionChanges(listed);
-                        publish();
-                        listeners.forEach(Listener::onFollowing);
-                    });
+            long askedNanos = System.nanoTime();
+            await(read(this::start).thenCompose(listing -> listing), start -> {
+                unheardSinceNanos = System.nanoTime();
+                startNanos = unheardSinceNanos - askedNanos;
+                ids = start.ids();
+                if (ids.timelines().present() != follower.connectedTimeline()) {
+                    throw Refusal.restarted();
+                }
+                orders = start.orders();
+                listed = start.account();
+                positions = new PositionChanges(listed);
+                publish();
+                listeners.forEach(Listener::onFollowing);
+            });
         }
         publish();
+    }
+
+    private CompletableFuture<Start> start(GuestQueries venue) {
+        Ids own = sources.queries().ids(key, venue);
+        return sources.queries()
+                .withOpenOrders(
+                        key,
+                        venue,
+                        0,
+                        (later, open) -> new Start(own, new OpenOrders(open, markets), later.account(0)));
     }
 
     @Override
@@ -179,7 +202,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
         if (!isAsking && (walletHasChanged || !positions.isEmpty())) {
             List<PositionChanges.Change> changes = positions.take();
             walletHasChanged = false;
-            ask(key::shownAccount, account -> {
+            await(read(key::shownAccount), account -> {
                 reviewListenersToPositions();
                 send(
                         POSITIONS,
@@ -281,13 +304,15 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     }
 
     /** The answer reflects every response so far. */
-    @SuppressWarnings("FutureReturnValueIgnored")
-    private <T> void ask(Function<GuestQueries, T> question, Consumer<T> then) {
+    private <T> CompletableFuture<T> read(Function<GuestQueries, T> question) {
         long sequence = throughSequence;
+        return sources.queries().ask(key, venue -> question.apply(venue.atLeast(sequence)));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private <T> void await(CompletableFuture<T> read, Consumer<T> then) {
         isAsking = true;
-        sources.queries()
-                .ask(key, venue -> question.apply(venue.atLeast(sequence)))
-                .thenAcceptAsync(
+        read.thenAcceptAsync(
                         answer -> {
                             isAsking = false;
                             then.accept(answer);

@@ -43,6 +43,9 @@ final class CancelAll {
     private static final Set<RejectReason> ONLY_CANCELS =
             Set.of(RejectReason.RateLimit, RejectReason.AccountBlocked, RejectReason.CancelUnfinished);
 
+    /** What a call is about. */
+    record Choice(int owner, Set<Integer> books, OrderFilter filter) {}
+
     /** One order with its names in the API, or a whole book if those are null. */
     private record Target(int bookId, OrderName order, JsonObject names) {
         static Target wholeBook(int bookId) {
@@ -73,6 +76,7 @@ final class CancelAll {
     private final OrderFilter filter;
     private final Queue<JsonObject> cancelled = new ConcurrentLinkedQueue<>();
     private final CompletableFuture<JsonObject> answer = new CompletableFuture<>();
+    private volatile Ids ownIds;
     private volatile long claimSequence;
     private volatile boolean listIsComplete = true;
     private volatile boolean mayHaveActed;
@@ -89,10 +93,10 @@ final class CancelAll {
     @SuppressWarnings("FutureReturnValueIgnored")
     CompletableFuture<JsonObject> run() {
         // A list that is made after the claim has every order that has been acknowledged.
-        CompletableFuture<List<Target>> targets = filter.equals(OrderFilter.ALL)
-                ? claim().thenCombine(everything(), (claimed, all) -> all)
-                : claim().thenCompose(claimed -> listed(bookIds, Long.MAX_VALUE));
-        targets.thenCompose(this::round).thenCompose(known -> onNewBooks()).whenComplete((done, failure) -> {
+        CompletableFuture<Void> onKnownBooks = filter.equals(OrderFilter.ALL)
+                ? claim().thenCombine(everything(), (claimed, all) -> all).thenCompose(this::round)
+                : claim().thenCompose(claimed -> sweep(bookIds));
+        onKnownBooks.thenCompose(known -> onNewBooks()).whenComplete((done, failure) -> {
             if (failure == null) {
                 answer.complete(result().put("success", "1"));
             } else { // A refusal would say that nothing was cancelled.
@@ -124,7 +128,7 @@ final class CancelAll {
     private CompletableFuture<Void> on(Set<Integer> books) {
         return filter.equals(OrderFilter.ALL) || books.isEmpty()
                 ? round(books.stream().map(Target::wholeBook).toList())
-                : listed(books, Long.MAX_VALUE).thenCompose(this::round);
+                : sweep(books);
     }
 
     /** Uses up the signature. The venue does that even for a key that may only cancel just now. */
@@ -134,24 +138,68 @@ final class CancelAll {
     }
 
     private CompletableFuture<List<Target>> everything() {
-        return listed(bookIds, MOST_LISTED)
+        return listing(bookIds)
+                .until(orders -> filter.among(orders, bookIds).size() >= MOST_LISTED)
                 .completeOnTimeout(List.of(), LISTING_MILLIS, MILLISECONDS)
                 .exceptionally(unanswered -> List.of())
                 .thenApply(orders -> Stream.concat(
-                                orders.stream(), bookIds.stream().map(Target::wholeBook))
+                                filter.among(orders, bookIds).stream()
+                                        .limit(MOST_LISTED)
+                                        .map(this::targetOf),
+                                bookIds.stream().map(Target::wholeBook))
                         .toList());
     }
 
-    private CompletableFuture<List<Target>> listed(Set<Integer> books, long most) {
-        return trading.queries().askForOrders(instruction.key(), venue -> {
-            Ids own = trading.queries().ids(instruction.key(), venue);
-            return filter.openOrders(venue, books).stream()
-                    .limit(most)
-                    .map(order -> new Target(
-                            order.instrumentId(),
-                            order.name(),
-                            AccountDocuments.names(own, order.sessionId(), order.orderRef(), order.tag())))
-                    .toList();
+    private OrderListing listing(Set<Integer> books) {
+        return new OrderListing(
+                page -> trading.queries().askForOrders(instruction.key(), venue -> {
+                    ownIds = trading.queries().ids(instruction.key(), venue);
+                    return page.apply(venue);
+                }),
+                OrderFilter.listFor(books),
+                ids.timelines().present(),
+                0);
+    }
+
+    private Target targetOf(OwnOrder order) {
+        return new Target(
+                order.instrumentId(),
+                order.name(),
+                AccountDocuments.names(ownIds, order.sessionId(), order.orderRef(), order.tag()));
+    }
+
+    /** Calls that are alike would send each cancel twice, which the venue slows as waste. So beyond the first page they take turns. */
+    private CompletableFuture<Void> sweep(Set<Integer> books) {
+        OrderListing listing = listing(books);
+        Queue<Attempt> doubtful = new ConcurrentLinkedQueue<>();
+        Sweep<OwnOrder> sweep = new Sweep<>(listing, orders -> cancel(filter.among(orders, books), doubtful));
+        return sweep.takePage()
+                .thenCompose(first -> listing.isWhole()
+                        ? sweep.takeRest()
+                        : trading.sweeps()
+                                .inTurn(
+                                        new Choice(instruction.key().owner(), books, filter),
+                                        () -> answer.isDone()
+                                                ? CompletableFuture.completedFuture(null)
+                                                : sweep.takeRest()))
+                .thenCompose(swept -> again(List.copyOf(doubtful)));
+    }
+
+    /**
+     * A sweep outlives a call that has run out of time, for as long as it cancels something, so that the next call has less to do. It then
+     * leaves the orders that are newer than the call.
+     */
+    private CompletableFuture<Boolean> cancel(List<OwnOrder> chosen, Queue<Attempt> doubtful) {
+        boolean isAnswered = answer.isDone();
+        List<Target> targets = chosen.stream()
+                .filter(order -> !isAnswered || isOlder(order))
+                .map(this::targetOf)
+                .toList();
+        return attemptAll(targets).thenApply(attempts -> {
+            attempts.stream().filter(Attempt::mayLeaveOrders).forEach(doubtful::add);
+            return !isAnswered
+                    || attempts.isEmpty()
+                    || attempts.stream().anyMatch(attempt -> !(attempt.outcome() instanceof Response.Rejected));
         });
     }
 
@@ -160,8 +208,12 @@ final class CancelAll {
             return CompletableFuture.completedFuture(null);
         }
         return attemptAll(targets)
-                .thenCompose(attempts -> remaining(
-                        attempts.stream().filter(Attempt::mayLeaveOrders).toList()))
+                .thenCompose(attempts ->
+                        again(attempts.stream().filter(Attempt::mayLeaveOrders).toList()));
+    }
+
+    private CompletableFuture<Void> again(List<Attempt> doubtful) {
+        return remaining(doubtful)
                 .thenCompose(left -> CompletableFuture.completedFuture(left)
                         .thenComposeAsync(this::round, left.isEmpty() ? Runnable::run : NEXT_ROUND));
     }
@@ -195,7 +247,7 @@ final class CancelAll {
                 .thenApply(outcome -> {
                     if (outcome instanceof Response.MassCancelled mass && (mass.count() > 0 || mass.unfinished())) {
                         listIsComplete = false;
-                    } else if (target.order() != null && !(outcome instanceof Response.Rejected)) {
+                    } else if (target.order() != null && !(outcome instanceof Response.Rejected) && !answer.isDone()) {
                         cancelled.add(target.names());
                     }
                     return new Attempt(target, outcome);
@@ -222,15 +274,14 @@ final class CancelAll {
 
     /** They all remain, unless a query shows otherwise. */
     private CompletableFuture<List<Target>> remaining(List<Attempt> doubtful) {
-        if (doubtful.isEmpty()) {
+        if (doubtful.isEmpty() || answer.isDone()) {
             return CompletableFuture.completedFuture(List.of());
         }
         Set<Integer> books = booksOf(doubtful.stream());
-        return trading.queries()
-                .askForOrders(
-                        instruction.key(),
-                        venue -> Optional.of(withOrdersAmong(filter.openOrders(venue, books), doubtful)))
-                .completeOnTimeout(Optional.empty(), CHECKING_MILLIS, MILLISECONDS)
+        return listing(books)
+                .whole()
+                .orTimeout(CHECKING_MILLIS, MILLISECONDS)
+                .thenApply(open -> Optional.of(withOrdersAmong(filter.among(open, books), doubtful)))
                 .exceptionally(unanswered -> Optional.empty())
                 .thenApply(left -> {
                     left.ifPresent(this::giveUpIfOnlyClosedBooksAre);
@@ -239,9 +290,7 @@ final class CancelAll {
     }
 
     private List<Attempt> withOrdersAmong(List<OwnOrder> open, List<Attempt> attempts) {
-        List<OwnOrder> older = open.stream()
-                .filter(order -> Quotes.sequenceOf(order.orderId()) < claimSequence)
-                .toList();
+        List<OwnOrder> older = open.stream().filter(this::isOlder).toList();
         Set<Integer> books = older.stream().map(OwnOrder::instrumentId).collect(toSet());
         Set<OrderName> names = older.stream().map(OwnOrder::name).collect(toSet());
         return attempts.stream()
@@ -249,6 +298,10 @@ final class CancelAll {
                         ? books.contains(attempt.target().bookId())
                         : names.contains(attempt.target().order()))
                 .toList();
+    }
+
+    private boolean isOlder(OwnOrder order) {
+        return Quotes.sequenceOf(order.orderId()) < claimSequence;
     }
 
     private void giveUpIfOnlyClosedBooksAre(List<Attempt> left) {

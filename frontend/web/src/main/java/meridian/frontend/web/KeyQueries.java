@@ -1,5 +1,6 @@
 package meridian.frontend.web;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -8,8 +9,11 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import meridian.client.query.GuestQueries;
+import meridian.client.query.OrderPages;
+import meridian.client.query.OwnOrder;
 import meridian.client.query.QueryException;
 import meridian.history.read.AccountHistory;
 import meridian.platform.Daemons;
@@ -28,12 +32,15 @@ final class KeyQueries implements AutoCloseable {
     private static final int READS_AT_ONCE_PER_ACCOUNT = 4;
     private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    private record ListName(int accountId, int bookId, long timeline) {}
+
     private final GuestQueries.Route route;
     private final Markets markets;
     private final HistoryAccess history;
     private final Lane reads = new Lane("web-read");
     private final Lane readsForOrders = new Lane("web-order-read");
     private final Map<Key, CompletableFuture<Ids>> askedForIds = new ConcurrentHashMap<>();
+    private final SharedListings<ListName, OwnOrder> listings = new SharedListings<>();
 
     KeyQueries(GuestQueries.Route route, Markets markets, HistoryAccess history) {
         this.route = route;
@@ -49,6 +56,29 @@ final class KeyQueries implements AutoCloseable {
     /** The same for what an order or a cancel must know. It waits for no client's reads, not even its own key's. */
     <T> CompletableFuture<T> askForOrders(Key key, Function<GuestQueries, T> question) {
         return readsForOrders.add(key, question);
+    }
+
+    /**
+     * Within a read. A list of one page is used in that read, and a longer one in a later read of the same key, whose answers are no older.
+     *
+     * @param bookId 0 for all
+     */
+    <T> CompletableFuture<T> withOpenOrders(
+            Key key, GuestQueries venue, int bookId, BiFunction<GuestQueries, List<OwnOrder>, T> use) {
+        OrderPages first = new OrderPages(0, bookId);
+        first.next(venue);
+        if (first.isWhole()) {
+            return CompletableFuture.completedFuture(use.apply(venue, first.orders()));
+        }
+        long timeline = venue.timeline();
+        return listings.list(new ListName(key.accountId(venue), bookId, timeline), venue.sequence(), sequence -> {
+                    OrderListing listing = new OrderListing(page -> ask(key, page), bookId, timeline, sequence);
+                    return listing.whole().thenApply(orders -> new SharedListings.Listed<>(orders, listing.sequence()));
+                })
+                .thenCompose(listed -> ask(key, later -> {
+                    OrderListing.requireTimeline(timeline, later);
+                    return use.apply(later.atLeast(listed.sequence()), listed.orders());
+                }));
     }
 
     /** For any thread. Orders must go on while queries are not answered, so it fails only if the venue refuses the key. */

@@ -31,7 +31,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * of its requests executed, and sends the others again under new numbers.
  */
 final class KeySession implements Duty {
-    /** From a request's arrival. An order that is sequenced later is rejected, and nothing is sent later. */
+    /** From a request's arrival. An order that is sequenced later is rejected, and only a cancel is sent later. */
     static final long DEADLINE_NANOS = MILLISECONDS.toNanos(1_500);
 
     static final long UNKNOWN_NANOS = SECONDS.toNanos(5);
@@ -90,6 +90,7 @@ final class KeySession implements Duty {
     private long presentTimeline;
     private long mayLogInNanos;
     private long usedNanos;
+    private long cancelRefusedNanos;
 
     /** The session has heard what the venue's time was at this moment, or later. */
     private long timeCheckedNanos;
@@ -109,6 +110,7 @@ final class KeySession implements Duty {
         this.onIdle = onIdle;
         config = new SessionConfig(gateways, key.sessionId(), key.password()).onTimeline(this::onTimeline);
         mayLogInNanos = timeCheckedNanos = usedNanos = clock.nanoTime();
+        cancelRefusedNanos = usedNanos - UNKNOWN_NANOS;
         logins = new Allowance(NANOS_PER_LOGIN, usedNanos);
     }
 
@@ -149,7 +151,7 @@ final class KeySession implements Duty {
         if (!hasWork && nowNanos - usedNanos > IDLE_NANOS) {
             close();
             onIdle.run();
-        } else if (!hasWork && turn != null && !turn.isReady) {
+        } else if (!hasWork && turn != null && !turn.isReady && !logsInForACancel(nowNanos)) {
             close(); // It would only displace another server, or send what nobody waits for.
         } else if (hasWork && turn == null && nowNanos - mayLogInNanos >= 0 && logins.isLeft(nowNanos)) {
             logins.spend(NANOS_PER_LOGIN, nowNanos);
@@ -177,6 +179,11 @@ final class KeySession implements Duty {
         }
     }
 
+    /** A cancel that has been refused will come again. If logins are slow, that must not begin its own anew. */
+    private boolean logsInForACancel(long nowNanos) {
+        return !turn.hasBeenReady && nowNanos - cancelRefusedNanos < UNKNOWN_NANOS;
+    }
+
     private boolean isReady() {
         return turn != null && turn.isReady;
     }
@@ -194,10 +201,15 @@ final class KeySession implements Duty {
 
     private void sendRow() {
         Call last = unsent.element();
+        boolean onlyCancels = OrderRequests.onlyCancels(last.request);
         for (Iterator<Call> row = unsent.iterator(); !last.endsRow; ) {
             last = row.next();
+            onlyCancels &= OrderRequests.onlyCancels(last.request);
         }
-        Refusal refusal = whyNot(last);
+        Refusal refusal = whyNot(last, onlyCancels);
+        if (refusal != null && onlyCancels) {
+            cancelRefusedNanos = clock.nanoTime();
+        }
         Call call;
         do {
             call = unsent.remove();
@@ -209,9 +221,10 @@ final class KeySession implements Duty {
         } while (!call.endsRow);
     }
 
-    /** Null if it may be sent. */
-    private Refusal whyNot(Call call) {
-        if (isLate(call)
+    /** Null if it may be sent. A cancel that only this server's own slowness has made late is better sent than refused. */
+    private Refusal whyNot(Call call, boolean onlyCancels) {
+        boolean mayBeLate = onlyCancels && isReady() && clock.nanoTime() - call.receivedNanos < UNKNOWN_NANOS;
+        if ((isLate(call) && !mayBeLate)
                 || call.timeline != presentTimeline
                 || !turn.session.hasRoomFor(call.request, 0, call.request.capacity())) {
             return Refusal.notCarriedOut();

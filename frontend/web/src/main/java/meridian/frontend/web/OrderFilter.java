@@ -3,7 +3,6 @@ package meridian.frontend.web;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import meridian.client.query.GuestQueries;
 import meridian.client.query.OwnOrder;
 import meridian.protocol.sbe.OrderStatus;
 
@@ -25,8 +24,13 @@ record OrderFilter(boolean plain, boolean stops) {
         return request.choice("orderFilter", NAMED, request.category().equals("spot") ? PLAIN : ALL);
     }
 
-    List<OwnOrder> openOrders(GuestQueries venue, Set<Integer> bookIds) {
-        return venue.openOrders(0, bookIds.size() == 1 ? bookIds.iterator().next() : 0).stream()
+    /** The book whose list has all the orders on these, or 0 for that of all books. */
+    static int listFor(Set<Integer> bookIds) {
+        return bookIds.size() == 1 ? bookIds.iterator().next() : 0;
+    }
+
+    List<OwnOrder> among(List<OwnOrder> orders, Set<Integer> bookIds) {
+        return orders.stream()
                 .filter(order -> bookIds.contains(order.instrumentId()) && admits(order))
                 .toList();
     }

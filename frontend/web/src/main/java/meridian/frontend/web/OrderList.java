@@ -28,9 +28,10 @@ record OrderList(List<OwnOrder> orders, String cursor, Ids ids, AccountStatement
     private static final int MOST_ORDERS = 1_000;
 
     /** Empty if the request names an order that only the history can have. */
-    static Optional<OrderList> ask(Key key, Query query, GuestQueries venue, Set<Integer> bookIds, Ids ids) {
+    static CompletableFuture<Optional<OrderList>> ask(
+            Key key, Query query, KeyQueries queries, GuestQueries venue, Set<Integer> bookIds, Ids ids) {
         if (ids.cannotJudge(query)) {
-            return Optional.empty();
+            return CompletableFuture.completedFuture(Optional.empty());
         }
         Optional<OrderName> name = OrderRequests.name(query, ids);
         OrderFilter filter = OrderFilter.of(query);
@@ -39,16 +40,19 @@ record OrderList(List<OwnOrder> orders, String cursor, Ids ids, AccountStatement
         long beforeRank = ids.cursorIn(query, 1).map(numbers -> numbers[0]).orElse(Long.MAX_VALUE);
         query.refuseUnread();
         if (name.isPresent()) {
-            return venue.order(0, name.get())
+            return CompletableFuture.completedFuture(venue.order(0, name.get())
                     .filter(order -> bookIds.contains(order.instrumentId()))
-                    .map(order -> new OrderList(List.of(order), "", idsOf(order, ids), key.shownAccount(venue)));
+                    .map(order -> new OrderList(List.of(order), "", idsOf(order, ids), key.shownAccount(venue))));
         }
-        List<OwnOrder> older = filter.openOrders(venue, bookIds).stream()
-                .filter(order -> rank(order) < beforeRank)
-                .sorted(Comparator.comparingLong(OrderList::rank).reversed())
-                .toList();
-        String cursor = older.size() <= limit ? "" : ids.cursor(LongStream.of(rank(older.get(limit - 1))));
-        return Optional.of(new OrderList(older.stream().limit(limit).toList(), cursor, ids, key.shownAccount(venue)));
+        return queries.withOpenOrders(key, venue, OrderFilter.listFor(bookIds), (later, open) -> {
+            List<OwnOrder> older = filter.among(open, bookIds).stream()
+                    .filter(order -> rank(order) < beforeRank)
+                    .sorted(Comparator.comparingLong(OrderList::rank).reversed())
+                    .toList();
+            String cursor = older.size() <= limit ? "" : ids.cursor(LongStream.of(rank(older.get(limit - 1))));
+            return Optional.of(
+                    new OrderList(older.stream().limit(limit).toList(), cursor, ids, key.shownAccount(later)));
+        });
     }
 
     private static Ids idsOf(OwnOrder order, Ids ids) {

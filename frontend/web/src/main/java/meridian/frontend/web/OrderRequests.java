@@ -194,6 +194,13 @@ final class OrderRequests {
                 request -> request.instrumentId((short) instrumentId).wholeAccount(Flag.Yes));
     }
 
+    /** Whether it is a cancel, or the bare signature with which a {@code cancel-all} begins. */
+    static boolean onlyCancels(UnsafeBuffer request) {
+        boolean isBare = Envelope.templateId(request, 0) == OnceEncoder.TEMPLATE_ID
+                && request.capacity() == Envelope.ONCE_CARGO_OFFSET;
+        return isBare || Envelope.isCancel(request, 0, request.capacity());
+    }
+
     /** The venue carries out at most one request under a signature, whichever server sends it. An empty one only uses the signature up. */
     static UnsafeBuffer once(Keyring.Signed signed, byte[] request) {
         return once(signed.nonce(), signed.timestampMillis(), request);

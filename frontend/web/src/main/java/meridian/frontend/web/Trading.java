@@ -22,7 +22,13 @@ import meridian.protocol.sbe.Side;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The requests that change an account's orders. Nothing here blocks. */
-record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQueries queries, AcceptanceTimes accepted) {
+record Trading(
+        Markets markets,
+        LiveBooks books,
+        KeySessions sessions,
+        KeyQueries queries,
+        AcceptanceTimes accepted,
+        LongJobs<CancelAll.Choice> sweeps) {
     /** By the path of each POST. */
     static final Map<String, BiFunction<Trading, Instruction, CompletableFuture<JsonObject>>> POSTS = Map.ofEntries(
             Map.entry("/v5/order/create", (trading, order) -> trading.carryOut("create", order)),

@@ -82,7 +82,7 @@ public final class Web implements AutoCloseable {
                 new Keyring(
                         settings,
                         queryPorts.witnesses(queryThread, settings.masterKey().isPresent())),
-                new Trading(markets, books, new KeySessions(gateways), queries, accepted),
+                new Trading(markets, books, new KeySessions(gateways), queries, accepted, new LongJobs<>()),
                 new AccountEndpoints(markets, books, queries, history, accepted, keyThreads),
                 queries,
                 new AccountStreams(new AccountStream.Sources(gateways, queries, markets, books)));
@@ -126,7 +126,7 @@ public final class Web implements AutoCloseable {
                 task.run();
                 Thread.sleep(PAUSE_MILLIS);
             }
-        } catch (InterruptedException | RuntimeException e) {
+        } catch (InterruptedException | RuntimeException | Error e) {
             failure.completeExceptionally(e);
         }
     }
