@@ -6,6 +6,8 @@ import meridian.platform.admin.MetricsPage;
 
 /** What docs/web-server.md lists for Prometheus. For any thread. */
 final class WebMetrics {
+    final LongAdder slowReaders = new LongAdder();
+
     private final LongAdder answers = new LongAdder();
     private final LongAdder limited = new LongAdder();
     private final LongAdder unavailable = new LongAdder();
@@ -38,6 +40,10 @@ final class WebMetrics {
                         "meridian_web_turned_away_total",
                         "Connections that came while it was full",
                         callers::turnedAway)
+                .counter(
+                        "meridian_web_slow_readers_total",
+                        "Connections dropped because too much waited for all clients",
+                        slowReaders::sum)
                 .counter("meridian_web_answers_total", "Answers by REST and at /v5/trade", answers::sum)
                 .counter("meridian_web_limited_total", "Those that named a limit", limited::sum)
                 .counter("meridian_web_unavailable_total", "Those that asked to try again", unavailable::sum)

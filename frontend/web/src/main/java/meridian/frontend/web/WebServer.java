@@ -12,7 +12,9 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import meridian.platform.net.NettyClientNetwork;
@@ -28,6 +30,9 @@ final class WebServer extends ChannelInboundHandlerAdapter {
     /** For a connection that is kept only to be told that the server is full. */
     private static final int SPARE_SILENCE_SECONDS = 5;
 
+    /** Output lies outside the heap, where the JVM allows as much again. One part in so many of that may wait for clients. */
+    private static final int UNSENT_ONE_IN = 4;
+
     private static final long FORGET_SECONDS = 10;
 
     /** An address's first few connections share a thread, so a key that comes back finds its session there. */
@@ -37,6 +42,7 @@ final class WebServer extends ChannelInboundHandlerAdapter {
     private final Optional<Certificate> certificate;
     private final Callers callers;
     private final Routes routes;
+    private final Map<ServerThread, UnsentOutput> unsent = new HashMap<>();
     private int dealt;
 
     WebServer(List<ServerThread> threads, Optional<Certificate> certificate, Callers callers, Routes routes) {
@@ -44,6 +50,8 @@ final class WebServer extends ChannelInboundHandlerAdapter {
         this.certificate = certificate;
         this.callers = callers;
         this.routes = routes;
+        long shareBytes = Runtime.getRuntime().maxMemory() / UNSENT_ONE_IN / threads.size();
+        threads.forEach(thread -> unsent.put(thread, new UnsentOutput(shareBytes, routes.metrics().slowReaders)));
     }
 
     /** Returns the port. That network's thread accepts the connections. */
@@ -91,6 +99,7 @@ final class WebServer extends ChannelInboundHandlerAdapter {
                         new IdleStateHandler(0, place.isSpare() ? SPARE_SILENCE_SECONDS : SILENCE_SECONDS, 0),
                         new HttpRequestDecoder(new HttpDecoderConfig().setMaxInitialLineLength(MOST_MESSAGE_BYTES)),
                         new HttpResponseEncoder(),
+                        unsent.get(thread).newWatch(),
                         conversation);
         channel.closeFuture().addListener(closed -> place.leave());
         thread.sockets.register(channel);
