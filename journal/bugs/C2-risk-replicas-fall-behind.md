@@ -117,3 +117,14 @@ The role itself then became about half as dear and stopped making garbage ([511]
 ## In 0.6.0
 
 Only the fastest risk replica counts again, so a slow one sheds nothing while another keeps up ([1261](../1261-a-window-from-measured-queues.md#risk)). The price is that nothing bounds the slower one's lag, and the benchmark still fails a run in which any is 2 s behind.
+
+## In 0.7.0
+
+It is still open. `NoSpareRiskReplica` now pages when only one of a site's risk replicas is ready, and the three tests that 0.6.0 deleted are back, as expected failures of `SlowRiskTest`.
+
+A replica that applies every record more slowly than they come can be kept close in two ways only, and we built neither.
+
+- **Fewer records.** That is how [the spare witness](../1680-admission-waits-for-the-spare-witness.md) is kept close. Promise 182 forbids it here, since it refuses orders for a slow risk replica while another keeps up.
+- **Skipping to a peer's snapshot.** In the usual layout each risk replica is also a snapshotter. Its archive would then lack the output between, and the peer's would be the only copy. The bound would also be no better than the time between snapshots.
+
+What is left to try is a skip for a risk replica that is no snapshotter, with a snapshot made on demand.

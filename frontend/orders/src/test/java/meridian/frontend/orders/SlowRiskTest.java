@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No outcome waits for a risk replica, and yet the desks admit no more than one can follow. The other replicas carry 20 orders a millisecond. */
 @Tag("slow")
@@ -37,6 +38,31 @@ class SlowRiskTest {
         assertThat(slow.worstLagMillis).isLessThan(1_200);
         assertThat(slow.replica.busyCycles).as("no more is shed than it needs").isGreaterThan(9_000);
         assertThat(crowd.worstWaitMillis()).isLessThan(2_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "C2: nothing bounds the slower risk replica", withExceptions = AssertionError.class)
+    void soDoesTheSlower() {
+        assertThat(worstLagOfTheSlower(10, 5_000)).isLessThan(2_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "C2: nothing bounds the slower risk replica", withExceptions = AssertionError.class)
+    void evenAtAQuarterOfTheSpeed() {
+        assertThat(worstLagOfTheSlower(5, 5_000)).isLessThan(2_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "C2: nothing bounds the slower risk replica", withExceptions = AssertionError.class)
+    void oneThatIsALittleSlowerKeepsUpForAsLongAsItLasts() {
+        assertThat(worstLagOfTheSlower(17, 16_000)).isLessThan(2_000);
+    }
+
+    private long worstLagOfTheSlower(int ordersPerMilli, int overloadMillis) {
+        startRisk(20);
+        RiskReplica slower = startRisk(ordersPerMilli);
+        crowd.trade(25, overloadMillis);
+        return slower.worstLagMillis;
     }
 
     /** The witnesses have room for all of this. */
