@@ -53,6 +53,11 @@ class WebAnswersTest {
     }
 
     @Test
+    void aLongListOfOrdersIsListedStreamedAndCancelledWhole() throws Exception {
+        ccxt.run("long-list.test.js");
+    }
+
+    @Test
     void anAuctionsOrderHasOneValue() throws Exception {
         ccxt.run("auction-value.test.js");
     }

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** In stepped time, a submitter hears three sequencers, and has sent one batch. What it tells each decides who leads. */
+@SuppressWarnings("EnumOrdinal")
 class MissedLeaderTest {
     private static final int ITS_ROLE = 1 << NodeRole.RELAY.ordinal();
     private static final int COMPLAINT = ITS_ROLE | IngressFrames.BATCHES_MISS_THE_LEADER;

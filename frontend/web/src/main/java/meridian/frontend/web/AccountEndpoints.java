@@ -124,6 +124,7 @@ record AccountEndpoints(
                 : queries.ask(key, venue -> venue.atLeast(sequence).account(0)).thenApply(admitted -> answer);
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored")
     private CompletableFuture<JsonObject> orders(Reader reader, Query query) {
         query.allow("openOnly", "0");
         return read(

@@ -131,6 +131,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
     public void onResponses(List<AccountFollower.Sent> responses, long sequence) {
         // A replica that is cut off goes on answering. Even an idle venue makes records.
         age.onProgress(follower.throughVenueNanos(), System.nanoTime());
