@@ -9,7 +9,8 @@ import meridian.protocol.sbe.RejectReason;
 
 /** The venue's rejections under the API's codes. */
 final class Rejections {
-    private static final int DUPLICATE = 110_072;
+    static final int DUPLICATE = 110_072;
+
     private static final int OTHER = 170_210;
 
     private static final int TOO_MANY_ORDERS = 170_005;
@@ -59,6 +60,14 @@ final class Rejections {
                     rejection.reason() == RejectReason.RateLimit ? TOO_MANY_ORDERS : OTHER,
                     RejectionText.IN_UNITS.of(rejection)
                             + "; the order is rejected for good, so send it with a new orderLinkId");
+        }
+    }
+
+    /** The venue has had no room to remember it, so another copy may yet be accepted. */
+    static void refuseIfUndecided(Response.Rejected rejection) {
+        if (rejection.reason() == RejectReason.VenueFull && !rejection.finalForTag()) {
+            throw Refusal.unavailable(
+                    "VenueFull: this copy has not been carried out; send it again later, with the same orderLinkId");
         }
     }
 
