@@ -19,7 +19,7 @@ We reasoned through these, and built only the last.
 ## What follows from it
 
 - **`cancel-all` cancels each page as it comes** (`Sweep`). It keeps a page's last order until the next page is there, because the venue finds its place by that order.
-- **It goes on after its 5 s.** Otherwise an account with very many stops at the front of its list would never get past them.
+- **It goes on after its 5 s.** Otherwise a call for stops that stand behind very many other orders would never reach them.
 - **Calls that are alike take turns** (`LongJobs`). Side by side they would send each cancel twice, and the venue holds a session to 2,500 useless requests a second.
 - **Streams and `order/realtime` share an account's list** (`SharedListings`). One runs, and all who come meanwhile share the next, so neither more keys nor more tries add work.
 

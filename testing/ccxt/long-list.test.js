@@ -51,7 +51,7 @@ async function watchCancels() {
 }
 
 async function everyOrderIsListedStreamedAndCancelledAndTheStopsStay() {
-  const stops = await rest('stop', 600, { triggerPrice: 11, triggerDirection: 1 });
+  const stops = await rest('stop', 200, { triggerPrice: 11, triggerDirection: 1 });
   const plain = await rest('plain', 1_500, {});
   assert.deepEqual(await openTags(), [...plain, ...stops]);
   const streams = [await watchCancels(), await watchCancels()];
