@@ -81,6 +81,7 @@
     <field name="confirmation" id="6" type="Confirmation"/>
     <field name="mayHaveForgotten" id="7" type="uint8" description="1 from a relay that may have lost records which it had passed on"/>
     <field name="unprovedSequence" id="8" type="int64" description="The last record that a relay found behind damage and could not prove, or 0"/>
+    <field name="unforcedRecords" id="9" type="int64" description="How many of its last records may not survive a power cut or a promotion"/>
   </sbe:message>
   <sbe:message name="StreamData" id="25" description="The body is consecutive blocks, or their headers alone">
     <field name="subscription" id="1" type="int32"/>
@@ -203,6 +204,17 @@
   </sbe:message>
   <sbe:message name="CallDeclined" id="53" description="The callee has no answer, or does not know the question">
     <field name="call" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="LogTailWanted" id="54" description="For the blocks that the callee's log gives after that record, committed or not">
+    <field name="call" id="1" type="int64"/>
+    <field name="afterSequence" id="2" type="int64"/>
+    <field name="fromByte" id="3" type="int32"/>
+  </sbe:message>
+  <sbe:message name="LogTailPart" id="55" description="The body is a part of those blocks">
+    <field name="call" id="1" type="int64"/>
+    <field name="lastTerm" id="2" type="int64"/>
+    <field name="lastIndex" id="3" type="int64"/>
+    <field name="totalBytes" id="4" type="int32"/>
   </sbe:message>
 
   <!-- Between replicas. A link carries one question at a time, and its answer. -->

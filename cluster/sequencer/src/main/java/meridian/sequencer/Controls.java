@@ -21,6 +21,7 @@ import meridian.sequencer.consensus.Overrides;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.raft.RaftMember;
 import meridian.sequencer.standby.Promotion;
+import meridian.sequencer.standby.PromotionPlan;
 import meridian.sequencer.standby.Standby;
 import meridian.stream.block.Timelines;
 
@@ -56,6 +57,7 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
                 () -> raft.isSealed() ? 1 : 0);
         admin.fact("log_ends_at", () -> consensus.overrides().logEndSequence().orElse(-1L));
         admin.fact("recovery", () -> consensus.overrides().evidence());
+        admin.fact("recovery_needs", () -> consensus.overrides().silentVotersNeeded());
         admin.fact("timeline", () -> Timelines.nameOf(applier.timelines().currentId()));
         admin.fact("members", this::memberNames);
         Standby standby = consensus.standby();
@@ -119,16 +121,19 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
     }
 
     private Object planPromotion(Map<String, String> parameters) throws IOException {
-        Optional<Promotion> underWay = consensus.standby().underWay();
+        PromotionPlan plan = consensus.standby().plan();
         return Map.of(
-                "under_way",
-                underWay.isPresent(),
-                "promotion",
-                (underWay.isPresent() ? underWay.get() : consensus.standby().plan()).fields());
+                "under_way", plan.underWay(),
+                "promotion", plan.promotion().fields(),
+                "source", plan.source(),
+                "silent", plan.silent(),
+                "earlier_timelines", plan.earlierTimelines(),
+                "promotions", plan.promotions());
     }
 
     private Object promote(Map<String, String> parameters) throws IOException {
-        Promotion promotion = Promotion.of(name -> required(parameters, name));
+        Promotion promotion =
+                Promotion.of(name -> name.equals("digest") ? parameters.get(name) : required(parameters, name));
         logDecision("promote after record " + promotion.lastSequence() + ", " + required(parameters, "reason"));
         consensus.standby().promote(promotion);
         return promotion.fields();

@@ -40,7 +40,7 @@ class EarlyLeaderTest {
                             .allMatch(member -> cluster.gauge(member, "sequence")
                                     <= relay.admin().sequence()));
             Map<String, String> promotion =
-                    new TreeMap<>(new Promotion(-7, relay.admin().sequence(), 1_000_000).fields());
+                    new TreeMap<>(new Promotion(-7, relay.admin().sequence(), 0, 1_000_000).fields());
             promotion.put("reason", "the other site is lost");
 
             cluster.post(leader, "/admin/promote", promotion);

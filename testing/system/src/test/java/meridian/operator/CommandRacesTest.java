@@ -23,7 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class CommandRacesTest {
-    private static final Map<String, String> PROMOTION = new Promotion(-1, 100, 7).fields();
+    private static final Map<String, String> PROMOTION = new Promotion(-1, 100, 0, 7).fields();
     private static final Map<String, ?> PROMOTED_LEADER =
             Map.of("leader", 1, "timeline", PROMOTION.get("timeline"), "promoted_after", 100, "sequence", 101);
 

@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.operator.OperatorException;
@@ -12,8 +14,9 @@ import meridian.operator.cluster.NodeStatus;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.sequencer.consensus.Evidence;
+import meridian.sequencer.standby.PromotionPlan;
 
-/** Makes a {@link Plan} of what every node says, while no sequencer leads. It asks nobody and changes nothing. */
+/** Makes a {@link Plan} of what every node says, while no sequencer leads. It changes nothing. */
 public final class Planner {
     /** In the words of docs/runbooks/lost-quorum.md. Any other wait ends by itself, or needs no choice of a history. */
     private static final Pattern WAITS_FOR_HELP =
@@ -21,10 +24,19 @@ public final class Planner {
 
     private static final ObjectMapper JSON = new ObjectMapper();
 
+    private static final Comparator<NodeStatus> BY_LOG = Comparator.<NodeStatus>comparingLong(
+                    member -> member.number("voter"))
+            .thenComparingLong(member -> evidenceOf(member).term())
+            .thenComparingLong(member -> evidenceOf(member).index())
+            .thenComparingLong(member -> -member.node().id());
+
     private final ClusterConfig cluster;
     private final List<NodeStatus> nodes;
+    private final Function<String, PromotionPlan> promotions;
 
-    public Planner(ClusterConfig cluster, List<NodeStatus> nodes) {
+    /** @param promotions asks the sequencers of a site what its promotion would keep */
+    public Planner(ClusterConfig cluster, List<NodeStatus> nodes, Function<String, PromotionPlan> promotions) {
+        this.promotions = promotions;
         this.cluster = cluster;
         this.nodes = nodes;
     }
@@ -44,46 +56,51 @@ public final class Planner {
         List<NodeStatus> members = heard.stream()
                 .filter(sequencer -> !sequencer.json().path("stands_by").asBoolean())
                 .toList();
-        List<String> sites = heard.stream()
-                .filter(sequencer -> !cluster.isArbiter(sequencer.node()))
-                .map(sequencer -> sequencer.node().site())
-                .distinct()
+        Optional<NodeStatus> best = members.stream().max(BY_LOG);
+        List<String> needed = best.map(member -> member.texts("recovery_needs")).orElse(List.of());
+        boolean membersCanGoOn = best.isPresent()
+                && needed.isEmpty()
+                && 2L * members.size() > best.get().number("voters")
+                && best.get().number("voter") == 1;
+        List<String> promotable = cluster.sites().stream()
+                .filter(site -> couldBePromoted(site, heard, members))
                 .toList();
-        boolean isAloneWithoutAMajority = cluster.hasArbiter()
-                && 2L * heard.size()
-                        <= heard.stream()
-                                .mapToLong(each -> each.number("voters"))
-                                .max()
-                                .orElseThrow()
-                && heard.stream()
-                        .anyMatch(each -> each.number("voters")
-                                > cluster.site(each.node().site())
-                                        .nodes(NodeRole.SEQUENCER)
-                                        .size());
-        if (sites.size() == 1 && (members.isEmpty() || isAloneWithoutAMajority)) {
-            return Optional.of(promotionOf(sites.get(0)));
+        if (!membersCanGoOn && promotable.size() == 1) {
+            return Optional.of(promotionOf(promotable.get(0)));
         }
-        return fromTheBestOf(members);
+        Optional<Plan> plan = fromTheBestOf(members);
+        if (plan.isPresent() && !needed.isEmpty()) {
+            throw new OperatorException("no history can be chosen without the sequencers " + String.join(", ", needed)
+                    + ". Start each, with an empty directory only if its disk is gone");
+        }
+        return plan;
     }
 
+    /** Most of its sequencers answer, and they are not the only voters. */
+    private boolean couldBePromoted(String site, List<NodeStatus> heard, List<NodeStatus> members) {
+        ClusterConfig there = cluster.site(site);
+        Predicate<NodeStatus> isThere = sequencer -> sequencer.node().site().equals(site);
+        return cluster.hasStandby()
+                && 2 * heard.stream().filter(isThere).count()
+                        > there.nodes(NodeRole.SEQUENCER).size()
+                && members.stream()
+                        .filter(isThere)
+                        .max(BY_LOG)
+                        .map(best -> best.number("voter") == 0
+                                || best.texts("members").stream()
+                                        .anyMatch(name -> there.node(name).isEmpty()))
+                        .orElse(true);
+    }
+
+    /** A node may answer this command although the site's sequencers cannot reach it, or although it keeps no stream. */
     private Plan promotionOf(String site) {
-        NodeStatus source = nodes.stream()
-                .filter(node -> node.answered()
-                        && (cluster.isArbiter(node.node())
-                                || node.node().has(NodeRole.RELAY)
-                                || (cluster.hasArbiter() && node.node().has(NodeRole.SEQUENCER))))
-                .filter(node ->
-                        cluster.isArbiter(node.node()) || node.node().site().equals(site))
-                .max(Comparator.comparingLong(NodeStatus::sequence))
-                .orElseThrow(() -> new OperatorException("no relay of " + site + " answers. Start them"));
-        return new Plan(
-                Plan.Way.AT_ANOTHER_SITE,
-                site,
-                source.sequence(),
-                source.name(),
-                silent(),
-                List.of(),
-                seen(source.sequence()));
+        PromotionPlan plan = promotions.apply(site);
+        long last = plan.promotion().lastSequence();
+        long seen = nodes.stream()
+                .filter(node -> !plan.earlierTimelines().contains(node.text("timeline")))
+                .map(NodeStatus::sequence)
+                .reduce(seen(last), Math::max);
+        return new Plan(Plan.Way.AT_ANOTHER_SITE, site, last, plan.source(), silent(plan.silent()), List.of(), seen);
     }
 
     private Optional<Plan> fromTheBestOf(List<NodeStatus> members) {
@@ -99,12 +116,7 @@ public final class Planner {
         if (all.contains(Evidence.PENDING) || members.stream().noneMatch(Planner::waitsForHelp)) {
             return Optional.empty();
         }
-        NodeStatus best = members.stream()
-                .max(Comparator.<NodeStatus>comparingLong(member -> member.number("voter"))
-                        .thenComparingLong(member -> evidenceOf(member).term())
-                        .thenComparingLong(member -> evidenceOf(member).index())
-                        .thenComparingLong(member -> -member.node().id()))
-                .orElseThrow();
+        NodeStatus best = members.stream().max(BY_LOG).orElseThrow();
         Evidence own = evidenceOf(best);
         boolean needsARelay = !own.relay().isEmpty();
         long last = needsARelay ? own.relaySequence() : own.logSequence();
@@ -117,7 +129,7 @@ public final class Planner {
                 best.name(),
                 last,
                 needsARelay ? own.relay() : best.name(),
-                silent(),
+                silent(List.of()),
                 damaged.stream().map(Map.Entry::getKey).sorted().toList(),
                 seen(seen)));
     }
@@ -126,9 +138,9 @@ public final class Planner {
         return nodes.stream().map(node -> node.number("certified")).reduce(atLeast, Math::max);
     }
 
-    private List<String> silent() {
+    private List<String> silent(List<String> unheardByTheSequencers) {
         return Stream.concat(having(NodeRole.SEQUENCER), having(NodeRole.RELAY))
-                .filter(node -> !node.answered())
+                .filter(node -> !node.answered() || unheardByTheSequencers.contains(node.name()))
                 .map(NodeStatus::name)
                 .toList();
     }

@@ -16,11 +16,16 @@ import meridian.platform.ClusterConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.sequencer.consensus.Evidence;
+import meridian.sequencer.standby.Promotion;
+import meridian.sequencer.standby.PromotionPlan;
 import org.junit.jupiter.api.Test;
 
 class PlannerTest {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final String WAITS = "waiting for an operator: only sequencers [3] have their data";
+
+    private static final PromotionPlan PROMOTION = new PromotionPlan(
+            new Promotion(0, 820, 5, 1), false, "west-sequencer-2", List.of("arbiter"), List.of("ended"), 1);
 
     private final ClusterLayout layout = new ClusterLayout(Path.of("unused"))
             .basePort(10_000)
@@ -101,16 +106,50 @@ class PlannerTest {
     void withAnArbiterASiteIsPromotedOnlyIfThoseThatAnswerAreNoMajority() {
         ClusterConfig cluster = layout.atTwoSites().build();
         List.of("west-sequencer-1", "west-sequencer-2", "west-sequencer-3")
-                .forEach(name ->
-                        sequencer(name, log(4, 80, 800)).put("voters", 7).putArray("not_ready"));
+                .forEach(name -> ofSeven(name).putArray("not_ready"));
         answer("west-relay-2").put("sequence", 790);
 
         Plan plan = plan(cluster).orElseThrow();
         assertThat(plan.way()).isEqualTo(Plan.Way.AT_ANOTHER_SITE);
         assertThat(plan.actor()).isEqualTo("west");
 
-        sequencer("arbiter", log(4, 80, 800)).put("voters", 7).putArray("not_ready");
+        ofSeven("arbiter").putArray("not_ready");
         assertThat(plan(cluster)).isEmpty();
+    }
+
+    @Test
+    void aMajorityWhoseOverrideWouldBeRefusedIsPromotedInstead() {
+        List.of("west-sequencer-1", "west-sequencer-2", "west-sequencer-3", "arbiter")
+                .forEach(name -> ofSeven(name).putArray("recovery_needs").add("east-sequencer-1"));
+
+        assertThat(plan(layout.atTwoSites().build()).orElseThrow().way()).isEqualTo(Plan.Way.AT_ANOTHER_SITE);
+    }
+
+    @Test
+    void oneSiteIsShownNoPlanThatItsSequencersWouldRefuse() {
+        sequencer("sequencer-1", log(4, 80, 800)).putArray("recovery_needs").add("sequencer-3");
+        sequencer("sequencer-2", log(0, -1, 0));
+
+        assertThatThrownBy(() -> plan(layout.build())).hasMessageContaining("without the sequencers sequencer-3");
+    }
+
+    @Test
+    void aPromotionEndsWhereTheSequencersSayAndWhateverAnotherNodeHasBeyondIsLost() {
+        List.of("west-sequencer-1", "west-sequencer-2").forEach(this::ofSeven);
+        answer("arbiter").put("stands_by", true);
+        answer("east-relay-1").put("sequence", 830).put("timeline", "present");
+        answer("east-relay-2").put("sequence", 999).put("timeline", "ended");
+
+        Plan plan = plan(layout.atTwoSites().build()).orElseThrow();
+
+        assertThat(String.join("\n", plan.inWords())).contains("820, from west-sequencer-2", "Records 821 to 830");
+        assertThat(plan.silent()).contains("arbiter").doesNotContain("east-relay-1");
+    }
+
+    private ObjectNode ofSeven(String name) {
+        ObjectNode status = sequencer(name, log(4, 80, 800)).put("voters", 7);
+        status.putArray("members").add("east-sequencer-1").add(name);
+        return status;
     }
 
     private Optional<Plan> plan(ClusterConfig cluster) {
@@ -118,7 +157,7 @@ class PlannerTest {
                 .map(node -> new NodeStatus(
                         node, answers.containsKey(node.name()) ? answers.get(node.name()) : MissingNode.getInstance()))
                 .toList();
-        return new Planner(cluster, nodes).plan();
+        return new Planner(cluster, nodes, site -> PROMOTION).plan();
     }
 
     private static Evidence log(long term, long index, long sequence) {

@@ -13,40 +13,70 @@ import java.util.Arrays;
  * copy can keep that time, a directory takes no hard links, and moving its parent leaves it alone. A snapshot of a whole disk keeps it.
  */
 public final class OriginalMark {
-    private final Path directory;
-    private final Path note;
+    private final Mark lasting;
+
+    /** Vouches for the directory while the lasting mark is being made anew. */
+    private final Mark interim;
 
     public OriginalMark(Path parent) {
-        directory = parent.resolve("original");
-        note = parent.resolve("original.time");
+        lasting = new Mark(parent.resolve("original"), parent.resolve("original.time"));
+        interim = new Mark(parent.resolve("original-interim"), parent.resolve("original-interim.time"));
     }
 
     /** For a directory that a restore has made. */
     public static void markAsCopy(Path parent) throws IOException {
-        SharedDisk.replace(new OriginalMark(parent).note, new byte[0]);
+        OriginalMark marks = new OriginalMark(parent);
+        marks.interim.delete();
+        SharedDisk.replace(marks.lasting.note, new byte[0]);
     }
 
     public boolean exists() {
-        return Files.exists(note);
+        return Files.exists(lasting.note);
     }
 
     public boolean isCopy() {
         try {
-            return Files.exists(note)
-                    && !(Files.exists(directory) && Arrays.equals(Files.readAllBytes(note), changeTime()));
+            return exists() && !lasting.holds() && !interim.holds();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** The time is new with each life, so that the files of an earlier one do not match if they are copied back over these. */
+    /**
+     * The time is new with each life, so that the files of an earlier one do not match if they are copied back over these. One of the two
+     * marks holds at every moment, so neither a power cut nor a full disk makes the directory look like a copy.
+     */
     public void renew() throws IOException {
-        Files.deleteIfExists(directory);
-        Files.createDirectory(directory);
-        SharedDisk.replace(note, changeTime());
+        if (!interim.holds()) {
+            interim.make();
+        }
+        lasting.make();
+        interim.delete();
     }
 
-    private byte[] changeTime() throws IOException {
-        return Files.getAttribute(directory, "unix:ctime").toString().getBytes(US_ASCII);
+    private record Mark(Path directory, Path note) {
+        boolean holds() throws IOException {
+            return Files.exists(note)
+                    && Files.exists(directory)
+                    && Arrays.equals(Files.readAllBytes(note), changeTime());
+        }
+
+        void make() throws IOException {
+            Files.deleteIfExists(directory);
+            Files.createDirectory(directory);
+            SharedDisk.forceDirectory(directory);
+            SharedDisk.replace(note, changeTime());
+        }
+
+        void delete() throws IOException {
+            Files.deleteIfExists(note);
+            if (Files.deleteIfExists(directory)) {
+                SharedDisk.forceDirectory(directory.getParent());
+            }
+        }
+
+        private byte[] changeTime() throws IOException {
+            return Files.getAttribute(directory, "unix:ctime").toString().getBytes(US_ASCII);
+        }
     }
 }

@@ -73,7 +73,7 @@ public final class PutBack {
                 + starts.get(starts.size() - 1).sequence() + ", where the checkpoint is, or holds another history");
     }
 
-    /** Empty unless the relay's records follow on from the start. */
+    /** Empty unless the relay has records that follow on from the start. */
     public static Optional<NumberingState> stateAt(Node node, RelayChoice end, NumberingState start)
             throws IOException {
         return new PutBack(start).follow(node, end.relay(), end.lastSequence());

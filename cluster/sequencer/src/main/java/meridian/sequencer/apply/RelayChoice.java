@@ -89,34 +89,47 @@ public record RelayChoice(NodeConfig relay, long lastSequence) {
         return new RelayChoice(chosen, answers.get(chosen).lastSequence());
     }
 
+    /** The nodes that keep the stream. */
+    public static List<NodeConfig> keepersOf(ClusterConfig cluster) {
+        return Stream.concat(cluster.nodes(NodeRole.RELAY).stream(), cluster.nodes(NodeRole.SEQUENCER).stream())
+                .toList();
+    }
+
+    /** Blocks. Where the stream of each keeper that answers ends, at any place. A promotion that has yet to begin is no part of it. */
+    public static Map<NodeConfig, StreamEnd> askEveryKeeper(Node node) {
+        Map<NodeConfig, StreamEnd> ends = new LinkedHashMap<>();
+        ask(node, keepersOf(node.cluster()))
+                .forEach((keeper, answer) -> ends.put(keeper, StreamEnd.of(answer.timelines(), answer.lastSequence())));
+        return ends;
+    }
+
     /**
-     * Blocks. The same, unless the arbiter or a sequencer that votes with it has more of that history. An order may have been confirmed on
-     * their word, and never have reached this site's relays.
+     * Of all keepers, the one that has the most of the history which this site's relays have. An order may have been confirmed on the word
+     * of any of them, and never have reached those relays.
      */
-    public static RelayChoice furthestKeeper(Node node) throws IOException {
-        ClusterConfig cluster = node.cluster();
-        RelayChoice relay = furthest(node);
-        List<NodeConfig> keepers = cluster.hasArbiter()
-                ? cluster.nodes(NodeRole.SEQUENCER)
-                : cluster.nodes().stream().filter(cluster::isArbiter).toList();
-        if (keepers.isEmpty()) {
-            return relay;
-        }
-        Map<NodeConfig, Source> answers = ask(
-                node, Stream.concat(Stream.of(relay.relay()), keepers.stream()).toList());
-        Source here = answers.get(relay.relay());
-        if (here == null) {
-            throw new IOException(relay.relay().name() + " has stopped answering");
-        }
-        return answers.entrySet().stream()
-                .filter(keeper -> keeper.getValue().end().includes(here.end())
-                        && keeper.getValue().timelines().promotions()
-                                == here.timelines().promotions())
-                .map(keeper ->
-                        new RelayChoice(keeper.getKey(), keeper.getValue().lastSequence()))
-                .max(Comparator.comparingLong(RelayChoice::lastSequence)
-                        .thenComparing(choice -> choice.relay().equals(relay.relay())))
-                .orElseThrow();
+    public static RelayChoice furthestKeeper(ClusterConfig site, Map<NodeConfig, StreamEnd> ends) throws IOException {
+        Comparator<NodeConfig> byLength =
+                Comparator.comparingLong(keeper -> ends.get(keeper).lastSequence());
+        List<NodeConfig> ownRelays =
+                site.nodes(NodeRole.RELAY).stream().filter(ends::containsKey).toList();
+        NodeConfig ownRelay =
+                ownRelays.stream().max(byLength).orElseThrow(() -> new IOException("no relay of its site answers"));
+        Map<String, HistoryEnd> named = new LinkedHashMap<>();
+        ownRelays.forEach(relay -> named.put(relay.name(), ends.get(relay).history()));
+        requireNoFork(ownRelay, named);
+
+        StreamEnd here = ends.get(ownRelay);
+        List<NodeConfig> continuing = ends.keySet().stream()
+                .filter(keeper -> ends.get(keeper).continues(here))
+                .toList();
+        NodeConfig chosen = continuing.stream()
+                .filter(keeper -> continuing.stream()
+                        .noneMatch(other -> ends.get(other)
+                                .timelines()
+                                .hasGivenUp(ends.get(keeper).history())))
+                .max(byLength.thenComparing(ownRelay::equals))
+                .orElse(ownRelay);
+        return new RelayChoice(chosen, ends.get(chosen).lastSequence());
     }
 
     private static void requireNoFork(NodeConfig chosen, Map<String, HistoryEnd> ends) throws IOException {

@@ -8,7 +8,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
-import meridian.platform.NodeRole;
 import meridian.platform.Setting;
 import meridian.platform.net.Network;
 import meridian.sequencer.numbering.NumberingState;
@@ -30,6 +29,9 @@ final class StreamRefill implements AutoCloseable {
     private final StreamLog log;
     private final NumberingState target;
 
+    /** The end of a promotion's history, which no stream may hold. */
+    private final LogTail tail;
+
     /** Less those that seem to hold another history. All are tried again when the rest bring nothing. */
     private final List<InetSocketAddress> sources = new ArrayList<>();
 
@@ -45,6 +47,7 @@ final class StreamRefill implements AutoCloseable {
         this.network = network;
         this.log = log;
         this.target = target;
+        tail = target.timelines().beginsAfter(target.sequence()) ? LogTail.savedFor(node, target) : LogTail.NONE;
         cutBack(log, target);
         if (!isProved() && !log.lastBlock().map(target.timelines()::admits).orElse(true)) {
             dropOwnStream();
@@ -70,6 +73,10 @@ final class StreamRefill implements AutoCloseable {
             log.continueWith(incoming);
             incoming = null;
         }
+        if (!tail.blocks().isEmpty()) {
+            log.force();
+            LogTail.deleteSaved(node);
+        }
     }
 
     int doWork(long nowNanos) {
@@ -77,6 +84,9 @@ final class StreamRefill implements AutoCloseable {
             dropOwnStream();
         }
         newest().upkeep(nowNanos);
+        if (takeTheTail()) {
+            return 1;
+        }
         if (reader == null) {
             readFrom(Math.max(newest().lastSequence() + 1, oldestUrgent()));
         } else if (reader.gone()) {
@@ -88,6 +98,25 @@ final class StreamRefill implements AutoCloseable {
         int blocks = reader != null && newest().hasRoom() ? reader.doWork(nowNanos) : 0;
         progressNanos = blocks > 0 || !newest().hasRoom() ? nowNanos : progressNanos;
         return blocks;
+    }
+
+    /** Returns whether what has been fetched had reached the tail, and is now proved. */
+    private boolean takeTheTail() {
+        for (Block block : tail.blocks()) {
+            if (block.firstSequence() == newest().lastSequence() + 1
+                    && block.previousDigest() == newest().lastDigest()) {
+                if (incoming == null) {
+                    fetchAfter(log.lastSequence(), log.lastDigest());
+                }
+                incoming.appendUnproven(block);
+            } else if (block.firstSequence() > newest().lastSequence()) {
+                return false;
+            }
+        }
+        if (isProved()) {
+            stopReading();
+        }
+        return isProved();
     }
 
     /** How far the fetch has come. For any thread. */
@@ -103,7 +132,10 @@ final class StreamRefill implements AutoCloseable {
         long interval = Math.min(target.sequence(), node.cluster().get(Setting.SNAPSHOT_EVERY_MESSAGES));
         boolean hurries =
                 log.oldestSequence() > log.lastSequence() || target.timelines().beginsAfter(target.sequence());
-        return hurries ? target.sequence() - URGENT_SNAPSHOT_INTERVALS * interval : 1;
+        long lastStreamed = tail.blocks().isEmpty()
+                ? target.sequence()
+                : tail.blocks().get(0).firstSequence() - 1;
+        return hurries ? lastStreamed - URGENT_SNAPSHOT_INTERVALS * interval : 1;
     }
 
     private StreamLog newest() {
@@ -122,11 +154,13 @@ final class StreamRefill implements AutoCloseable {
         }
     }
 
-    /** Records that are put back may be only at the other site. */
+    /** Records that are put back, or that a promotion keeps, may be only at the other site. */
     private List<InetSocketAddress> everyKeeper() {
         return Stream.concat(
                         StreamReader.sourcesFor(node).stream(),
-                        node.cluster().nodes(NodeRole.RELAY).stream().map(NodeConfig::peerAddress))
+                        RelayChoice.keepersOf(node.cluster()).stream()
+                                .filter(keeper -> keeper.id() != node.config().id())
+                                .map(NodeConfig::peerAddress))
                 .distinct()
                 .toList();
     }

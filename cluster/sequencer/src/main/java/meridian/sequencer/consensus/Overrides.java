@@ -158,6 +158,23 @@ public final class Overrides {
                 .map(finding -> finding.end().state().sequence());
     }
 
+    /** The silent members without which the step that {@link #evidence} calls for would be refused. */
+    public List<String> silentVotersNeeded() {
+        RaftServer server = raft.server();
+        Optional<RelayCheck.Finding> finding = relays.findingFor(raft.last());
+        if (server == null || finding.isEmpty()) {
+            return List.of();
+        }
+        Report own = ownReport.apply(server);
+        List<Report> present = with(own, survey.reportsSince(node.clock().nanoTime() - Consensus.FRESH_NANOS));
+        boolean couldElect =
+                own.membership().isMajority(present.stream().map(Report::id).toList());
+        List<Integer> needed = finding.get().relay().isPresent() || !couldElect
+                ? RejoinGuard.silentMembers(present)
+                : RejoinGuard.silentWhoMayHoldMore(with(own, heardSinceOpening.get()));
+        return needed.stream().map(this::nameOf).toList();
+    }
+
     public Evidence evidence() {
         return relays.findingFor(raft.last())
                 .map(finding -> new Evidence(

@@ -18,14 +18,19 @@ public final class Forks {
 
     private final Roll roll;
     private final List<Peer> peers;
+    private final List<List<Peer>> otherPlaces;
     private final List<Peer> otherSite;
     private volatile List<Integer> voters = List.of();
     private volatile Timelines committedAtOtherSite = Timelines.NONE;
     private volatile boolean mayBeOutnumbered = true;
 
-    /** @param peers those of this member's own site */
-    Forks(Roll roll, List<Peer> peers, List<Peer> otherSite) {
-        this.otherSite = otherSite;
+    /**
+     * @param peers those of this member's own site
+     * @param otherPlaces the rest, by their place
+     */
+    Forks(Roll roll, List<Peer> peers, List<List<Peer>> otherPlaces) {
+        this.otherPlaces = otherPlaces;
+        otherSite = otherPlaces.stream().flatMap(List::stream).toList();
         this.roll = roll;
         this.peers = peers;
     }
@@ -79,11 +84,12 @@ public final class Forks {
     /** A promotion that was interrupted may have reached only a minority, and the old site may rightly have gone on. */
     private boolean isDecided(HistoryEnd promoted) {
         return !promoted.timelines().beginsAfter(promoted.sequence() - 1)
-                || 2
-                                * otherSite.stream()
-                                        .filter(peer -> peer.history().timelineId() == promoted.timelineId())
-                                        .count()
-                        > otherSite.size();
+                || otherPlaces.stream()
+                        .anyMatch(place -> 2
+                                        * place.stream()
+                                                .filter(peer -> peer.history().timelineId() == promoted.timelineId())
+                                                .count()
+                                > place.size());
     }
 
     /** Whether the venue's history may be with sequencers that this one's voters can do without. */

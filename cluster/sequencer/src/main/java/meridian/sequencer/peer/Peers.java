@@ -3,12 +3,11 @@ package meridian.sequencer.peer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Collectors;
+import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
@@ -72,11 +71,18 @@ public final class Peers implements LinkHandler {
                 .filter(sequencer -> sequencer.id() != node.config().id())
                 .map(sequencer -> new Peer(sequencer.id(), sequencer.extraAddress(), network, roll, nowNanos))
                 .toList();
-        Map<Boolean, List<Peer>> bySite = all.stream()
-                .collect(Collectors.partitioningBy(
-                        peer -> node.site().node(peer.id()).isPresent()));
-        forks = new Forks(roll, bySite.get(true), bySite.get(false));
+        forks = new Forks(
+                roll,
+                peersAt(node.site()),
+                node.cluster().places().stream()
+                        .filter(place -> !place.equals(node.config().site()))
+                        .map(place -> peersAt(node.cluster().site(place)))
+                        .toList());
         network.listen(node.config().extraAddress(), Wire.PEER, this);
+    }
+
+    private List<Peer> peersAt(ClusterConfig place) {
+        return all.stream().filter(peer -> place.node(peer.id()).isPresent()).toList();
     }
 
     public void handle(int template, Handler handler) {

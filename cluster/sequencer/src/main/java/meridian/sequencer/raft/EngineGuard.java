@@ -10,7 +10,8 @@ import meridian.sequencer.rejoin.RejoinGuard;
  *
  * @param foundsAlone whether the member is the only voter of a new cluster, which no peer could vouch for
  */
-record EngineGuard(RejoinGuard guard, DiskWatch disk, BooleanSupplier foundsAlone) implements Guard {
+record EngineGuard(RejoinGuard guard, DiskWatch disk, BooleanSupplier foundsAlone, BooleanSupplier isFenced)
+        implements Guard {
     @Override
     public boolean isSurveyed() {
         return guard.isSurveyed();
@@ -18,7 +19,7 @@ record EngineGuard(RejoinGuard guard, DiskWatch disk, BooleanSupplier foundsAlon
 
     @Override
     public boolean mayStand() {
-        return (guard.isTrusted() || foundsAlone.getAsBoolean()) && !disk.isStuck();
+        return (guard.isTrusted() || foundsAlone.getAsBoolean()) && !disk.isStuck() && !isFenced.getAsBoolean();
     }
 
     @Override

@@ -23,6 +23,7 @@ import meridian.sequencer.raft.engine.Raft;
 import meridian.sequencer.raft.engine.VoteWanted;
 import meridian.sequencer.rejoin.Membership;
 import meridian.sequencer.rejoin.Position;
+import meridian.stream.PromotionFence;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +43,7 @@ public final class RaftServer {
     private final DiskLog log;
     private final RaftLinks links;
     private final Raft raft;
+    private final PromotionFence fence;
     private final LogReader appliersReader;
     private final Runnable onCommit;
     private final List<Order> orders = new ArrayList<>();
@@ -60,7 +62,8 @@ public final class RaftServer {
     private record Order(
             CompletableFuture<Void> result, BooleanSupplier isDone, BooleanSupplier isOver, String failure) {}
 
-    RaftServer(Node node, Peers peers, DiskLog log, Guard guard, Runnable onCommit) {
+    RaftServer(Node node, Peers peers, DiskLog log, Guard guard, PromotionFence fence, Runnable onCommit) {
+        this.fence = fence;
         this.node = node;
         this.peers = peers;
         this.log = log;
@@ -118,12 +121,15 @@ public final class RaftServer {
 
     /** Returns the entry's index, or {@link ReplicatedLog#REFUSED}. It copies the entry. */
     public long propose(long term, ByteBuffer entry) {
-        long index = holdsInput ? Raft.REFUSED : raft.propose(term, entry);
+        long index = holdsInput || fence.shutsOutTerm(term) ? Raft.REFUSED : raft.propose(term, entry);
         log.flush();
         return index == Raft.REFUSED ? ReplicatedLog.REFUSED : index;
     }
 
     void onAppend(int leader, Link link, Append append) {
+        if (fence.shutsOutTerm(append.term)) {
+            return;
+        }
         try {
             raft.onAppend(leader, links.numberOf(link), append);
             publish();
@@ -151,7 +157,9 @@ public final class RaftServer {
     }
 
     void onVoteWanted(int candidate, Link link, VoteWanted request) {
-        step(engine -> engine.onVoteWanted(candidate, links.numberOf(link), request));
+        if (!fence.shutsOutTerm(request.term())) {
+            step(engine -> engine.onVoteWanted(candidate, links.numberOf(link), request));
+        }
     }
 
     /** For whatever is rare enough to allocate. */

@@ -317,17 +317,31 @@ public final class RejoinGuard {
         overridden = true;
     }
 
-    /** A member that has not been heard may only be paused, and its log would be overwritten when it woke. */
     private static void requireThatTheSilentHoldNothingAlone(List<Report> reports) {
-        Membership membership = mostAdvanced(reports).membership();
-        List<Integer> silent = new ArrayList<>(membership.everybody());
-        silent.removeAll(ids(reports, report -> true));
-        List<Integer> intact = ids(
-                reports, report -> !report.is(Flag.LOST_DATA) && !report.last().equals(Position.NONE));
-        if (!silent.isEmpty() && !membership.meetsEveryMajority(intact)) {
+        List<Integer> silent = silentWhoMayHoldMore(reports);
+        if (!silent.isEmpty()) {
             throw new IllegalStateException("sequencers " + silent + " have not answered, and may hold acknowledged"
                     + " orders that nobody else has. Start each, with an empty directory only if its disk is gone");
         }
+    }
+
+    /**
+     * The members that have not been heard, if a majority could have done without all those that still have their data. Such a member may
+     * only be paused, and its log would be overwritten when it woke.
+     */
+    public static List<Integer> silentWhoMayHoldMore(List<Report> reports) {
+        Membership membership = mostAdvanced(reports).membership();
+        List<Integer> intact = ids(
+                reports, report -> !report.is(Flag.LOST_DATA) && !report.last().equals(Position.NONE));
+        return membership.meetsEveryMajority(intact) ? List.of() : silentMembers(reports);
+    }
+
+    /** By the best log among the reports. */
+    public static List<Integer> silentMembers(List<Report> reports) {
+        List<Integer> heard = ids(reports, report -> true);
+        return mostAdvanced(reports).membership().everybody().stream()
+                .filter(id -> !heard.contains(id))
+                .toList();
     }
 
     /** Where an operator has declared history to end, until this member's log gets there. */

@@ -115,8 +115,12 @@ final class FollowedNumbers {
         }
     }
 
-    /** Its own checkpoint serves if it has lately been a member. */
-    synchronized NumberingState at(RelayChoice end) throws IOException {
+    /**
+     * Its own checkpoint serves if it has lately been a member.
+     *
+     * @param timelineId that of the last record
+     */
+    synchronized NumberingState at(RelayChoice end, long timelineId) throws IOException {
         if (following && newest.sequence() == end.lastSequence()) {
             return newest;
         }
@@ -128,6 +132,9 @@ final class FollowedNumbers {
                 .sorted(Comparator.comparingLong(NumberingState::sequence).reversed())
                 .toList();
         for (NumberingState start : starts) {
+            if (start.sequence() == end.lastSequence() && start.timelines().idAt(start.sequence()) == timelineId) {
+                return start;
+            }
             Optional<NumberingState> reached =
                     PutBack.stateAt(node, end, start).filter(state -> state.sequence() == end.lastSequence());
             if (reached.isPresent()) {

@@ -17,7 +17,7 @@ import meridian.sequencer.rejoin.Report.Flag;
 import meridian.stream.net.Source;
 
 /**
- * Keeps what a promotion could lose within {@code max_loss_ms}. When a relay at another place has all that the leader had logged by some
+ * Keeps what a promotion could lose within {@code max_loss_ms}. When a relay at another place has fsynced all that the leader had logged by some
  * moment, the leader may take input until that much later. No order waits for this. A relay that has followed a promotion is in another
  * timeline, and so no longer counts for the old site. The consensus thread reviews; any thread may ask.
  */
@@ -66,7 +66,7 @@ public final class LossBound {
         outside.stream()
                 .filter(relay -> relay.isAlive(nowNanos)
                         && relay.timelines().currentId() == applier.timelines().currentId())
-                .map(Source::lastSequence)
+                .map(Source::forcedSequence)
                 .max(Long::compare)
                 .flatMap(stored -> takeUpTo(applied, stored))
                 .ifPresent(mark -> lease = new Lease(own.term(), mark.nanos() + boundNanos));

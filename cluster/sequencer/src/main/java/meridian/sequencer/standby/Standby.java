@@ -9,11 +9,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
+import meridian.platform.NodeConfig;
 import meridian.platform.disk.DataFormat;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.Checkpoint;
+import meridian.sequencer.apply.LogTails;
 import meridian.sequencer.apply.RelayCheck;
-import meridian.sequencer.apply.RelayChoice;
+import meridian.sequencer.numbering.NumberingState;
 import meridian.sequencer.numbering.TimelineStart;
 import meridian.sequencer.raft.RaftMember;
 import meridian.sequencer.raft.RaftServer;
@@ -22,11 +24,14 @@ import meridian.sequencer.rejoin.Position;
 import meridian.sequencer.rejoin.RejoinGuard;
 import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
-import meridian.stream.block.HistoryEnd;
+import meridian.stream.PromotionFence;
 import meridian.stream.block.Timelines;
 
 /** Keeps a sequencer of the standby site fit to take over, and has it do so. The consensus thread reviews; any thread may call the rest. */
 public final class Standby {
+    /** How the refusal of a fence ends, if the old site is still the venue. */
+    public static final String STILL_LEADS = " still leads";
+
     private static final long ROUND_NANOS = TimeUnit.SECONDS.toNanos(5);
     /** An election or a late answer leaves it as fit to take over as it was. */
     private static final long LEADERLESS_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -43,6 +48,7 @@ public final class Standby {
     private final RejoinGuard guard;
     private final Applier applier;
     private final RelayCheck relays;
+    private final LogTails logs;
     private final FollowedNumbers numbers;
     private final boolean hasArbiter;
     private final boolean isArbiter;
@@ -51,6 +57,7 @@ public final class Standby {
     private boolean keptALog;
     private volatile boolean catchingUp;
     private volatile boolean hearsLeader;
+    private volatile Optional<NodeConfig> leaderHeard = Optional.empty();
     private volatile long leaderHeardNanos;
     private volatile boolean standsBy;
     private volatile boolean outranksLeader;
@@ -64,7 +71,8 @@ public final class Standby {
     /** Guarded by this. */
     private Checkpoint installing;
 
-    public Standby(Node node, RaftMember raft, RejoinGuard guard, Applier applier, RelayCheck relays) {
+    public Standby(Node node, RaftMember raft, RejoinGuard guard, Applier applier, RelayCheck relays, LogTails logs) {
+        this.logs = logs;
         this.relays = relays;
         this.node = node;
         this.raft = raft;
@@ -80,6 +88,8 @@ public final class Standby {
         node.admin().fact("stands_by", this::standsBy);
         node.admin().fact("promoted_after", this::promotedAfter);
         node.admin().action("hold-for-promotion", parameters -> hold());
+        raft.fence().offer(this::requireNoLeaderOutside);
+        node.admin().readiness("promotion", this::whyFenced);
         node.admin().action("finalise-version", parameters -> finalise(Integer.parseInt(parameters.get("version"))));
     }
 
@@ -112,6 +122,23 @@ public final class Standby {
         return Map.of("seconds", TimeUnit.NANOSECONDS.toSeconds(HOLD_NANOS));
     }
 
+    /** The site that is to be promoted may not reach a leader which this sequencer follows. */
+    private void requireNoLeaderOutside(String site) throws IOException {
+        Optional<NodeConfig> elsewhere =
+                leaderHeard.filter(leader -> !leader.site().equals(site));
+        if (elsewhere.isPresent()) {
+            throw new IOException(elsewhere.get().name() + STILL_LEADS);
+        }
+    }
+
+    private Optional<String> whyFenced() {
+        return raft.isFenced() && leaderHeard.isEmpty()
+                ? Optional.of(
+                        "it does not vote while a promotion is under way. If 'meridian promote' was interrupted, this ends within "
+                                + TimeUnit.NANOSECONDS.toMinutes(PromotionFence.LASTS_NANOS) + " minutes")
+                : Optional.empty();
+    }
+
     private boolean isHeld() {
         RaftServer log = heldLog;
         return log != null && log == raft.server() && node.clock().nanoTime() - heldUntilNanos < 0;
@@ -124,6 +151,8 @@ public final class Standby {
         }
         Optional<Report> leader =
                 heard.stream().filter(report -> report.is(Flag.LEADS)).max(Comparator.comparingLong(Report::term));
+        raft.fence().review(nowNanos);
+        leaderHeard = leader.flatMap(report -> node.cluster().node(report.id()));
         hearsLeader = leader.filter(
                         report -> !isHeld() || node.site().node(report.id()).isEmpty())
                 .isPresent();
@@ -203,9 +232,12 @@ public final class Standby {
 
     /** One that this sequencer has been given, and whose timeline it has not seen begin. It must be finished, and no other begun. */
     public synchronized Optional<Promotion> underWay() {
-        return Promotion.in(
-                        installing != null ? installing : applier.checkpoints().newest())
+        return Promotion.in(decided())
                 .filter(promotion -> !isInstalled(promotion) || applier.sequence() <= promotion.lastSequence());
+    }
+
+    private synchronized Checkpoint decided() {
+        return installing != null ? installing : applier.checkpoints().newest();
     }
 
     private boolean isInstalled(Promotion promotion) {
@@ -213,8 +245,17 @@ public final class Standby {
                 == promotion.timelineId();
     }
 
-    /** Blocks, and changes nothing. Returns a promotion that this sequencer could carry out, with all that its site has. It has no timeline yet. */
-    public Promotion plan() throws IOException {
+    /** Blocks, and changes nothing. The promotion that is under way here, or else one with all that this sequencer can reach. */
+    public PromotionPlan plan() throws IOException {
+        Optional<Promotion> begun = underWay();
+        if (begun.isPresent()) {
+            return planOf(
+                    begun.get(),
+                    true,
+                    node.config(),
+                    List.of(),
+                    decided().state().timelines().upTo(begun.get().lastSequence()));
+        }
         requireNoLeader();
         List<Integer> members = raft.membership().everybody();
         // One that was down during a move has only heard of it, since nobody feeds its log any more.
@@ -226,25 +267,52 @@ public final class Standby {
                 && members.stream().allMatch(id -> node.site().node(id).isPresent())) {
             throw new IOException("by its log, its site is the venue already: see docs/runbooks/lost-quorum.md");
         }
-        HistoryEnd end = numbers.at(RelayChoice.furthestKeeper(node)).end();
-        return new Promotion(
-                Timelines.NO_ID,
-                end.sequence(),
-                Math.max(Position.beyond(end).index(), raft.last().index() + 2));
+        LongestHistory longest = LongestHistory.find(node, numbers, logs, Long.MAX_VALUE);
+        NumberingState last = longest.state();
+        long index = Math.max(Position.beyond(last.end()).index(), raft.last().index() + 2);
+        return planOf(
+                new Promotion(Timelines.NO_ID, last.sequence(), last.digest(), index),
+                false,
+                longest.source(),
+                longest.silent(),
+                last.timelines());
+    }
+
+    private static PromotionPlan planOf(
+            Promotion promotion, boolean underWay, NodeConfig source, List<NodeConfig> silent, Timelines kept) {
+        return new PromotionPlan(
+                promotion,
+                underWay,
+                source.name(),
+                silent.stream().map(NodeConfig::name).toList(),
+                kept.all().stream()
+                        .map(Timelines.Timeline::id)
+                        .filter(id -> id != kept.currentId())
+                        .map(Timelines::nameOf)
+                        .toList(),
+                kept.promotions() + 1);
     }
 
     /** Blocks until the checkpoint is made. The sequencer then fetches the stream up to it, and takes part in an election. */
     public synchronized void promote(Promotion promotion) throws IOException {
         // A repeat must not vouch for the disk again, which may have lost entries since.
-        if (isInstalled(promotion) || underWay().equals(Optional.of(promotion))) {
+        if (isInstalled(promotion)
+                || underWay()
+                        .filter(begun -> begun.timelineId() == promotion.timelineId())
+                        .isPresent()) {
             return;
         }
         if (underWay().isPresent()) {
             throw new IOException("another promotion is under way here");
         }
         requireNoLeader();
-        RelayChoice end = new RelayChoice(RelayChoice.furthestKeeper(node).relay(), promotion.lastSequence());
-        Checkpoint checkpoint = promotion.checkpoint(node.site(), numbers.at(end));
+        LongestHistory longest = LongestHistory.find(node, numbers, logs, promotion.lastSequence());
+        if (!promotion.endsAt(longest.state())) {
+            throw new IOException("that is not the longest history within its reach, which ends with record "
+                    + longest.state().sequence() + " of " + longest.source().name());
+        }
+        Checkpoint checkpoint = promotion.checkpoint(node.site(), longest.state());
+        longest.tail().save(node);
         if (raft.server() == null || raft.last().index() >= promotion.index()) {
             throw new IOException("its log has changed meanwhile");
         }

@@ -13,9 +13,11 @@ import meridian.platform.disk.SharedDisk;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.Checkpoint;
 import meridian.sequencer.apply.LogEnd;
+import meridian.sequencer.apply.LogTail;
 import meridian.sequencer.apply.LostRelays;
 import meridian.sequencer.raft.RaftMember;
 import meridian.sequencer.raft.RaftServer;
+import meridian.stream.PromotionFence;
 import meridian.stream.block.Block;
 import meridian.stream.block.Timelines;
 import meridian.stream.log.SegmentReader;
@@ -38,7 +40,9 @@ public final class Supersession {
             "overridden",
             LostRelays.FILE,
             ClusterId.FOUNDER_FILE,
-            FollowedNumbers.FILE);
+            FollowedNumbers.FILE,
+            LogTail.FILE,
+            PromotionFence.FILE);
 
     private final Node node;
     private final RaftMember raft;

@@ -23,6 +23,7 @@ final class SegmentWriter implements AutoCloseable {
     private final SpareFiles spares;
     private OpenSegment file;
     private long unforcedBytes;
+    private long forcedSequence;
     private long lastSequence;
     private long lastDigest;
     private long droppedBytes;
@@ -62,7 +63,7 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     private void reopen(Segment segment, long upToSequence) throws IOException {
-        lastSequence = segment.firstSequence() - 1;
+        lastSequence = forcedSequence = segment.firstSequence() - 1;
         lastDigest = segment.previousDigest();
         long keptBytes = Segment.HEADER_BYTES;
         try (SegmentReader reader = new SegmentReader(directory)) {
@@ -162,6 +163,7 @@ final class SegmentWriter implements AutoCloseable {
     void force() throws IOException {
         file.force();
         unforcedBytes = 0;
+        forcedSequence = lastSequence;
     }
 
     /** What would be the oldest number without the oldest segment; that of the newest is never given up. */
@@ -194,7 +196,7 @@ final class SegmentWriter implements AutoCloseable {
             SharedDisk.forceDirectory(directory);
         }
         firsts.add(segment.firstSequence());
-        lastSequence = segment.firstSequence() - 1;
+        lastSequence = forcedSequence = segment.firstSequence() - 1;
         lastDigest = segment.previousDigest();
     }
 
@@ -227,6 +229,10 @@ final class SegmentWriter implements AutoCloseable {
 
     long lastSequence() {
         return lastSequence;
+    }
+
+    long forcedSequence() {
+        return forcedSequence;
     }
 
     long lastDigest() {

@@ -24,6 +24,9 @@ import meridian.stream.block.Timelines;
  */
 public final class StreamLog implements AutoCloseable {
     private static final long UPKEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A small part of the least {@code max_loss_ms}. */
+    private static final long FORCING_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     /** Retention frees a snapshot's worth of segments at once, or two. A record takes about half of this. */
     private static final int SPARE_BYTES_PER_RECORD = 128;
 
@@ -45,6 +48,9 @@ public final class StreamLog implements AutoCloseable {
     private volatile BlockRing ring;
     private volatile long unwrittenSlot;
     private volatile long lastDigest;
+    private volatile long forcedSequence;
+
+    private volatile boolean forcesEachWrite;
     private volatile long cuts;
     private volatile long retainFrom;
     private volatile long lastUpkeepNanos;
@@ -177,7 +183,7 @@ public final class StreamLog implements AutoCloseable {
         if (failure != null) {
             throw failure;
         }
-        if (Math.abs(nowNanos - lastUpkeepNanos) >= UPKEEP_NANOS) {
+        if (Math.abs(nowNanos - lastUpkeepNanos) >= (forcesEachWrite ? FORCING_NANOS : UPKEEP_NANOS)) {
             lastUpkeepNanos = nowNanos;
             scheduleWrite();
         }
@@ -194,6 +200,16 @@ public final class StreamLog implements AutoCloseable {
     /** The same with the next write in the background, which {@link #upkeep} sees to. Never blocks. */
     public void forceSoon() {
         forceWanted.set(true);
+    }
+
+    /** From now on a trickle of blocks is forced within moments too. For a log that stands in for Raft's at another place. */
+    public void keepForced() {
+        forcesEachWrite = true;
+    }
+
+    /** The last record that is known to survive a power cut. */
+    public long forcedSequence() {
+        return forcedSequence;
     }
 
     /** Drops every block that ends after the number. If that is before the oldest, the log starts again from 1. */
@@ -342,7 +358,7 @@ public final class StreamLog implements AutoCloseable {
             withFiles(() -> {
                 boolean forcing = forceWanted.getAndSet(false);
                 writeAll();
-                if (forcing) {
+                if (forcing || (forcesEachWrite && files.forcedSequence() < files.lastSequence())) {
                     files.force();
                 }
                 retireOneSegment();
@@ -387,6 +403,7 @@ public final class StreamLog implements AutoCloseable {
         }
         try {
             work.perform();
+            forcedSequence = files.forcedSequence();
         } catch (IOException e) {
             failure = new UncheckedIOException("cannot write the stream in " + directory, e);
             throw failure;

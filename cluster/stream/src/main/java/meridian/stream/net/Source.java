@@ -49,6 +49,7 @@ public final class Source extends Connection {
     private boolean known;
     private long oldestSequence;
     private long lastSequence;
+    private long forcedSequence;
     private long retainFrom;
     private long appliedIndex;
     private int[] voters = {};
@@ -137,6 +138,11 @@ public final class Source extends Connection {
 
     public long lastSequence() {
         return lastSequence;
+    }
+
+    /** The last record that it would bring to a promotion, even after a power cut. Release 0.6.0 gives its last record of all. */
+    public long forcedSequence() {
+        return forcedSequence;
     }
 
     public long retainFrom() {
@@ -230,6 +236,7 @@ public final class Source extends Connection {
         known = true;
         oldestSequence = said.oldestSequence();
         lastSequence = said.lastSequence();
+        forcedSequence = lastSequence - said.unforcedRecords();
         retainFrom = said.retainFrom();
         appliedIndex = said.appliedIndex();
         leads = said.leads() != 0;

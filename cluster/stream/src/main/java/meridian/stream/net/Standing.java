@@ -39,6 +39,11 @@ public interface Standing {
         return 0;
     }
 
+    /** Whether a promotion is under way that may keep none of what this node takes from now on. */
+    default boolean isFenced() {
+        return false;
+    }
+
     /** A {@link SightingReporter} says how far it knows the history to have gone. */
     default void onSighting(int senderId, HistoryEnd seen) {}
 

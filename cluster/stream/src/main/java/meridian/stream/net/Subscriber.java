@@ -107,9 +107,12 @@ final class Subscriber {
         if (nowNanos - statusDueNanos >= 0 && link.queuedBytes() < MAX_QUEUED_BYTES) {
             // A relay notices that its source has stalled by hearing that one on standby is ahead.
             statusDueNanos = nowNanos + (feed == Feed.STATUS ? STANDBY_STATUS_NANOS : STATUS_NANOS);
+            long keptSequence = standing.isFenced() ? 0 : log.forcedSequence();
+            long lastSequence = log.lastSequence();
             messages.begin(status, statusFrame, 0)
                     .oldestSequence(log.oldestSequence())
-                    .lastSequence(log.lastSequence())
+                    .lastSequence(lastSequence)
+                    .unforcedRecords(Math.max(0, lastSequence - keptSequence))
                     .retainFrom(log.retainFrom())
                     .appliedIndex(standing.appliedIndex())
                     .leads((short) (standing.leads() ? 1 : 0))

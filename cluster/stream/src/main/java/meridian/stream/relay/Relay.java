@@ -8,6 +8,7 @@ import meridian.platform.Node;
 import meridian.platform.memory.HeapKeeper;
 import meridian.platform.net.Network;
 import meridian.protocol.links.Confirmation;
+import meridian.stream.PromotionFence;
 import meridian.stream.log.StreamLog;
 import meridian.stream.net.Source;
 import meridian.stream.net.StreamServer;
@@ -31,7 +32,12 @@ public final class Relay implements Duty {
             shared = new SharedMemory(node);
             log = StreamLog.open(node, shared.ring());
             recollection.onStreamOpened();
-            upstream = new Upstream(node, network, log, recollection);
+            PromotionFence fence = new PromotionFence(node);
+            if (node.cluster().hasStandby() && !node.cluster().hasArbiter()) {
+                log.keepForced();
+                fence.offer(anySite -> {});
+            }
+            upstream = new Upstream(node, network, log, recollection, fence);
             server = new StreamServer(node, network, log, upstream, shared);
             shared.publish();
         } catch (IOException e) {

@@ -10,6 +10,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.protocol.links.Confirmation;
+import meridian.stream.PromotionFence;
 import meridian.stream.block.Block;
 import meridian.stream.block.Timelines;
 import meridian.stream.log.StreamLog;
@@ -44,6 +45,7 @@ final class Upstream implements Standing, AutoCloseable {
     private final RelayTimelines table;
     private final LastVoters lastVoters;
     private final Recollection recollection;
+    private final PromotionFence fence;
     private final long startedNanos;
     private final boolean isRoot;
     private final Quorum sequencers;
@@ -70,7 +72,8 @@ final class Upstream implements Standing, AutoCloseable {
     private volatile long head;
     private volatile String noMajority;
 
-    Upstream(Node node, Network network, StreamLog log, Recollection recollection) {
+    Upstream(Node node, Network network, StreamLog log, Recollection recollection, PromotionFence fence) {
+        this.fence = fence;
         RelayTree place = RelayTree.placeOf(node.config(), node.site().nodes(NodeRole.RELAY));
         this.node = node;
         this.log = log;
@@ -211,6 +214,7 @@ final class Upstream implements Standing, AutoCloseable {
             return;
         }
         plannedNanos = nowNanos;
+        fence.review(nowNanos);
         chooseRelays();
         reviewTimelines(nowNanos);
         skipWhatIsGone(nowNanos);
@@ -309,6 +313,11 @@ final class Upstream implements Standing, AutoCloseable {
     @Override
     public boolean mayHaveForgotten() {
         return recollection.isInDoubt();
+    }
+
+    @Override
+    public boolean isFenced() {
+        return fence.shutsOut(table.get().promotions());
     }
 
     @Override

@@ -1,28 +1,21 @@
 package meridian.operator.cli.nodes;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.OptionalLong;
 import meridian.operator.OperatorException;
 import meridian.operator.cli.ClusterCommand;
 import meridian.operator.cluster.Await;
 import meridian.operator.cluster.Cluster;
 import meridian.operator.cluster.NodeStatus;
 import meridian.operator.cluster.WaitNotices;
+import meridian.operator.recovery.Fences;
+import meridian.operator.recovery.PromotionPlans;
+import meridian.operator.recovery.SiteSequencers;
 import meridian.platform.ClusterConfig;
-import meridian.platform.Daemons;
-import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.sequencer.standby.Promotion;
 import meridian.stream.block.Timelines;
@@ -44,9 +37,10 @@ public final class PromoteCommand extends ClusterCommand {
     /** Long enough for the site's relays to have taken from each other what only one of them had. */
     private static final Duration SETTLING = Duration.ofSeconds(2);
 
-    /** How long the other sequencers are waited for once a majority has answered. */
-    private static final Duration FOR_THE_REST = Duration.ofSeconds(5);
+    /** How long the sequencers are given to elect the first that has the promotion. */
+    private static final Duration FOR_AN_ELECTION = Duration.ofSeconds(5);
 
+    private static final String NOT_BEGUN = "nothing was done";
     private static final String UNFINISHED = "the promotion is unfinished, so give the command again";
 
     @Parameters(paramLabel = "SITE", description = "The site that is to take over.")
@@ -63,14 +57,19 @@ public final class PromoteCommand extends ClusterCommand {
 
     private Cluster cluster;
     private ClusterConfig site;
+    private SiteSequencers sequencers;
+
+    /** The last record of the plan that the operator has confirmed, if there is one. */
+    private OptionalLong confirmedEnd = OptionalLong.empty();
 
     /** As a step of another command, whose operator has confirmed that the other site is stopped. */
-    static PromoteCommand confirmed(ClusterCommand whole, String siteName, String reason) {
+    static PromoteCommand confirmed(ClusterCommand whole, String siteName, long lastSequence, String reason) {
         PromoteCommand step = new PromoteCommand();
         step.actFor(whole);
         step.siteName = siteName;
         step.reason = reason;
         step.confirmed = true;
+        step.confirmedEnd = OptionalLong.of(lastSequence);
         return step;
     }
 
@@ -78,6 +77,7 @@ public final class PromoteCommand extends ClusterCommand {
     public Integer call() {
         cluster = target.cluster();
         site = cluster.site(siteName);
+        sequencers = new SiteSequencers(cluster, siteName, err());
         Optional<NodeStatus> leader = cluster.leader();
         boolean ledFromHere =
                 leader.filter(status -> status.node().site().equals(siteName)).isPresent();
@@ -96,11 +96,11 @@ public final class PromoteCommand extends ClusterCommand {
                             + " If too many are gone for good, make sure that the other site can take no order, and then add --old-site-is-stopped");
         } else if (!confirmed) {
             throw new OperatorException(
-                    "nothing was done. " + siteName + " has the records up to " + Collections.max(relayEnds())
+                    "nothing was done. 'meridian recover' shows the last record that " + siteName + " would keep"
                             + ". Make sure that the other site can take no order, even if it is only cut off from here, and then add --old-site-is-stopped");
         }
         if (ledFromHere) {
-            askAMajority("hold-for-promotion", Map.of(), UNFINISHED);
+            sequencers.askAMajority("hold-for-promotion", Map.of(), UNFINISHED);
         }
         awaitStillRelays();
         Optional<NodeStatus> promotedMeanwhile = leaderThatNeedsNoPromotion();
@@ -108,8 +108,12 @@ public final class PromoteCommand extends ClusterCommand {
             reportAgain(promotedMeanwhile.get());
             return 0;
         }
-        Promotion promotion = promote();
-        awaitLeaderOf(Timelines.nameOf(promotion.timelineId()), promotion.lastSequence());
+        Promotion promotion;
+        try (Fences fences = new Fences(
+                cluster, siteName, sequencers.plan(NOT_BEGUN).longest().promotions())) {
+            promotion = promote(planBehind(fences));
+            awaitLeaderOf(Timelines.nameOf(promotion.timelineId()), promotion.lastSequence());
+        }
         reportLoss(promotion.lastSequence());
         awaitOutput(Timelines.nameOf(promotion.timelineId()), promotion.lastSequence());
         out().printf(
@@ -175,22 +179,40 @@ public final class PromoteCommand extends ClusterCommand {
                 .toList();
     }
 
-    /** Nothing changes until a majority has said that it can. One sequencer goes first, and so decides between commands that overlap. */
-    private Promotion promote() {
-        Map<NodeConfig, JsonNode> plans = askAMajority("plan-promotion", Map.of(), "nothing was done");
-        Promotion promotion = chooseBy(plans.values());
+    /** The end of history is chosen only when the old site can add nothing to it with the help of a node within reach. */
+    private PromotionPlans planBehind(Fences fences) {
         try {
-            cluster.action(plans.keySet().iterator().next(), "promote", parametersOf(promotion));
+            fences.raise(err());
+            return requireConfirmed(sequencers.plan(NOT_BEGUN));
+        } catch (OperatorException refusal) {
+            fences.lower();
+            throw refusal;
+        }
+    }
+
+    private PromotionPlans requireConfirmed(PromotionPlans plans) {
+        long last = plans.longest().promotion().lastSequence();
+        if (last != confirmedEnd.orElse(last)) {
+            throw new OperatorException("history would now end with record " + last
+                    + ", which is not the plan that you have confirmed. Run 'meridian recover' again");
+        }
+        return plans;
+    }
+
+    /** One sequencer goes first, and so decides between commands that overlap. */
+    private Promotion promote(PromotionPlans plans) {
+        Promotion promotion = plans.choose();
+        try {
+            cluster.action(plans.foremost(), "promote", parametersOf(promotion));
         } catch (OperatorException overtaken) {
-            promotion = chooseBy(
-                    askAMajority("plan-promotion", Map.of(), UNFINISHED).values());
+            promotion = requireConfirmed(sequencers.plan(UNFINISHED)).choose();
         }
         try {
-            askAMajority("promote", parametersOf(promotion), UNFINISHED);
+            sequencers.askAMajority("promote", parametersOf(promotion), UNFINISHED);
         } catch (OperatorException refused) {
             // The others refuse if they have already elected the first, and then get the promotion from it.
             if (!soonHasALeader(Timelines.nameOf(promotion.timelineId()))) {
-                askAMajority("promote", parametersOf(promotion), UNFINISHED);
+                sequencers.askAMajority("promote", parametersOf(promotion), UNFINISHED);
             }
         }
         return promotion;
@@ -200,7 +222,7 @@ public final class PromoteCommand extends ClusterCommand {
     private boolean soonHasALeader(String timeline) {
         long startNanos = System.nanoTime();
         while (!leadsIn(timeline, cluster.statuses(site.nodes(NodeRole.SEQUENCER)))) {
-            if (System.nanoTime() - startNanos > FOR_THE_REST.toNanos()) {
+            if (System.nanoTime() - startNanos > FOR_AN_ELECTION.toNanos()) {
                 return false;
             }
             Await.pause(Duration.ofMillis(100));
@@ -214,69 +236,17 @@ public final class PromoteCommand extends ClusterCommand {
         return parameters;
     }
 
-    private static Promotion chooseBy(Collection<JsonNode> plans) {
-        Promotion fresh = plans.stream()
-                .map(PromoteCommand::promotionIn)
-                .reduce(Promotion::reaching)
-                .orElseThrow()
-                .renamed();
-        // One that was given up, and that the stream has since gone beyond, must not be finished now.
-        return plans.stream()
-                .filter(plan -> plan.path("under_way").asBoolean())
-                .map(PromoteCommand::promotionIn)
-                .filter(begun -> begun.lastSequence() == fresh.lastSequence())
-                .findFirst()
-                .orElse(fresh);
-    }
-
-    private static Promotion promotionIn(JsonNode plan) {
-        return Promotion.of(name -> plan.path("promotion").path(name).asText());
-    }
-
-    /** The answers are in the cluster file's order. */
-    @SuppressWarnings("FutureReturnValueIgnored") // Each answer is joined.
-    private Map<NodeConfig, JsonNode> askAMajority(String action, Map<String, String> parameters, String otherwise) {
-        List<NodeConfig> sequencers = site.nodes(NodeRole.SEQUENCER);
-        Map<NodeConfig, CompletableFuture<JsonNode>> asked = new LinkedHashMap<>();
-        sequencers.forEach(sequencer -> asked.put(
-                sequencer,
-                CompletableFuture.supplyAsync(
-                        () -> cluster.action(sequencer, action, parameters),
-                        task -> new Daemons(action).newThread(task).start())));
-        AtomicInteger agreed = new AtomicInteger();
-        asked.values()
-                .forEach(answer -> answer.thenRun(() -> {
-                    if (2 * agreed.incrementAndGet() > sequencers.size()) {
-                        asked.values().forEach(other -> other.orTimeout(FOR_THE_REST.toSeconds(), TimeUnit.SECONDS));
-                    }
-                }));
-        Map<NodeConfig, JsonNode> answers = new LinkedHashMap<>();
-        asked.forEach((sequencer, answer) -> {
-            try {
-                answers.put(sequencer, answer.join());
-            } catch (CompletionException e) {
-                err().println("Warning: "
-                        + Objects.requireNonNullElse(e.getCause().getMessage(), sequencer.name() + " does not answer"));
-            }
-        });
-        if (2 * answers.size() <= sequencers.size()) {
-            throw new OperatorException("only " + answers.size() + " of the " + sequencers.size() + " sequencers of "
-                    + siteName + " can take over; " + otherwise);
-        }
-        return answers;
-    }
-
     /** A sequencer answers before the promotion is on its disk. Only a leader shows that a majority has it there. */
     private void awaitLeaderOf(String timeline, long lastKept) {
         Await.until(siteName + " to elect a leader", PATIENCE, new WaitNotices(err()), () -> {
-            List<NodeStatus> sequencers = cluster.statuses(site.nodes(NodeRole.SEQUENCER));
+            List<NodeStatus> statuses = cluster.statuses(site.nodes(NodeRole.SEQUENCER));
             return Await.unless(
                     leadsIn(
                             timeline,
-                            sequencers.stream()
+                            statuses.stream()
                                     .filter(status -> status.sequence() > lastKept)
                                     .toList()),
-                    UNFINISHED + NodeStatus.troubles(sequencers));
+                    UNFINISHED + NodeStatus.troubles(statuses));
         });
     }
 

@@ -17,7 +17,9 @@ import meridian.operator.cluster.NodeStatus;
 import meridian.operator.cluster.WaitNotices;
 import meridian.operator.recovery.Plan;
 import meridian.operator.recovery.Planner;
+import meridian.operator.recovery.SiteSequencers;
 import meridian.platform.NodeRole;
+import meridian.sequencer.standby.PromotionPlan;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -83,14 +85,21 @@ public final class RecoverCommand extends ClusterCommand {
         if (Cluster.leaderAmong(sequencers).isPresent()) {
             return Optional.empty();
         }
-        plan = new Planner(cluster.config(), nodes).plan();
+        plan = new Planner(cluster.config(), nodes, this::promotionOf).plan();
         return Await.unless(plan.isPresent(), "none of them asks for a decision" + NodeStatus.troubles(sequencers));
+    }
+
+    private PromotionPlan promotionOf(String site) {
+        return new SiteSequencers(cluster, site, err())
+                .plan("start its nodes, and give the command again")
+                .longest();
     }
 
     /** The sequencers check each step again by what they know, and refuse one that would lose more. */
     private void carryOut(Plan chosen) {
         if (chosen.way() == Plan.Way.AT_ANOTHER_SITE) {
-            PromoteCommand.confirmed(this, chosen.actor(), reason).call();
+            PromoteCommand.confirmed(this, chosen.actor(), chosen.lastSequence(), reason)
+                    .call();
             return;
         }
         SequencerCommands.requireAtTheVenuesSite(cluster, cluster.node(chosen.actor()));

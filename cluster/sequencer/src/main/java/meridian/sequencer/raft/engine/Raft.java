@@ -85,9 +85,8 @@ public final class Raft {
     }
 
     public void onTakeOver(Position leaderLast) {
-        if (state.guard.mayStand()) {
-            urgedInTerm = Math.max(urgedInTerm, leaderLast.term());
-            election.succeed(leaderLast);
+        if (state.guard.mayStand() && election.succeed(leaderLast)) {
+            urgedInTerm = leaderLast.term();
         }
     }
 
