@@ -2,6 +2,7 @@ package meridian.platform;
 
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,9 @@ public record ClusterConfig(
 
     /** The cluster version that must be final before an arbiter votes, since the witnesses cannot follow the lead without it. */
     public static final int ARBITER_VERSION = 6;
+
+    /** The same for two sites that vote without an arbiter. Release 0.6.0 takes those for a main site and a standby with no vote. */
+    private static final int TWO_SITES_VERSION = 7;
 
     private static final int FIRST_WITNESSES = 3;
 
@@ -69,6 +73,16 @@ public record ClusterConfig(
         return nodes(NodeRole.SEQUENCER).stream().anyMatch(this::isArbiter);
     }
 
+    /** Whether the sequencers of both sites are to vote, so that no order is confirmed until it is stored outside the trading site. */
+    public boolean bothSitesVote() {
+        return hasStandby() && get(Setting.MAX_LOSS_MS) == 0 && get(Setting.ACCEPT_UNBOUNDED_LOSS) == 0;
+    }
+
+    /** The cluster version that must be final before a venue that has traded without the other site's votes is given them. */
+    public int versionForBothSitesToVote() {
+        return hasArbiter() ? ARBITER_VERSION : TWO_SITES_VERSION;
+    }
+
     public boolean isArbiter(NodeConfig node) {
         return !sites().contains(node.site());
     }
@@ -76,18 +90,40 @@ public record ClusterConfig(
     /** The places without which the rest of these sequencers would be no majority. */
     public List<String> placesNeededBy(Collection<Integer> voters) {
         return places().stream()
-                .filter(place -> 2
-                                * site(place).nodes.stream()
-                                        .map(NodeConfig::id)
-                                        .filter(voters::contains)
-                                        .count()
-                        >= voters.size())
+                .filter(place -> 2 * site(place).countAmong(voters) >= voters.size())
                 .toList();
     }
 
     /** The sequencers that vote in a new venue. */
     public List<NodeConfig> firstVoters() {
-        return (hasArbiter() ? this : firstSite()).nodes(NodeRole.SEQUENCER);
+        return bothSitesVote()
+                ? votersOfAllPlaces(Comparator.comparingInt(nodes::indexOf))
+                : firstSite().nodes(NodeRole.SEQUENCER);
+    }
+
+    /** With an arbiter, every sequencer. Without one, as many of each site as the smaller has, and the first in that order. */
+    public List<NodeConfig> votersOfAllPlaces(Comparator<NodeConfig> preference) {
+        if (hasArbiter()) {
+            return nodes(NodeRole.SEQUENCER);
+        }
+        List<List<NodeConfig>> bySite = sites().stream()
+                .map(name -> site(name).nodes(NodeRole.SEQUENCER))
+                .toList();
+        int each = bySite.stream().mapToInt(List::size).min().orElseThrow();
+        return bySite.stream()
+                .flatMap(sequencers -> sequencers.stream().sorted(preference).limit(each))
+                .toList();
+    }
+
+    /** The site whose own sequencers are a majority of these, and so could confirm an order that no other place has. */
+    public Optional<String> siteWithAMajorityOf(Collection<Integer> voters) {
+        return sites().stream()
+                .filter(name -> 2 * site(name).countAmong(voters) > voters.size())
+                .findFirst();
+    }
+
+    private long countAmong(Collection<Integer> ids) {
+        return nodes.stream().map(NodeConfig::id).filter(ids::contains).count();
     }
 
     public boolean hasStandby() {

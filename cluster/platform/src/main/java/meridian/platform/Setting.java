@@ -18,6 +18,15 @@ public enum Setting {
             3_600_000,
             "With two sites, orders wait for neither other place, and a promotion may lose this much trading"),
 
+    // Spares each order the round trip to the other site, and lets the venue outlast its standby. It is off because the
+    // loss
+    // of the trading site then loses confirmed orders, and a site that is cut off confirms more (journal/1601).
+    ACCEPT_UNBOUNDED_LOSS(
+            0,
+            0,
+            1,
+            "1 lets orders at two sites alone not wait for the standby, so that a promotion loses whatever had not reached it"),
+
     // Stream
     SEGMENT_MB(64, 1, 1024, "The size of one stream file"),
     // Keeps all history for audits and offline replay; there is no gain in speed to measure. It is off because nothing

@@ -1,12 +1,11 @@
 package meridian.replica;
 
 import java.util.concurrent.TimeUnit;
-import meridian.platform.ClusterConfig;
 import meridian.platform.Node;
 import meridian.platform.NodeRole;
 
 /**
- * Brings the witnesses to the site that has the lead. With an arbiter the lead crosses with no operator, and the witnesses that it leaves
+ * Brings the witnesses to the site that has the lead. When both sites vote the lead crosses with no operator, and the witnesses that it leaves
  * may have been lost with their site. It also tells the sequencers that this replica is at work, so that the lead stays only at such a site.
  */
 final class WitnessMove {
@@ -15,7 +14,8 @@ final class WitnessMove {
 
     private final Node node;
     private final Announcer announcer;
-    private final boolean hasArbiter;
+    private final boolean bothSitesVote;
+    private final int firstVersion;
     private long applied;
     private int[] judged;
     private boolean areElsewhere;
@@ -23,19 +23,20 @@ final class WitnessMove {
     WitnessMove(Node node, Announcer announcer) {
         this.node = node;
         this.announcer = announcer;
-        hasArbiter = node.cluster().hasArbiter();
+        bothSitesVote = node.cluster().bothSitesVote();
+        firstVersion = node.cluster().versionForBothSitesToVote();
     }
 
     /** A replica whose relays are down knows of no later record, and so seems level with the head. Only a new record shows more. */
     void poll(Follower follower, Progress progress, long nowNanos) {
-        if (!hasArbiter || !progress.reachedHead() || follower.applied() == applied) {
+        if (!bothSitesVote || !progress.reachedHead() || follower.applied() == applied) {
             return;
         }
         applied = follower.applied();
         announcer.onStreamFollowed(nowNanos);
         if (node.config().has(NodeRole.MATCHING)
                 && !node.standsBy()
-                && node.finalVersion() >= ClusterConfig.ARBITER_VERSION
+                && node.finalVersion() >= firstVersion
                 && progress.laggingNanos(nowNanos) < MOST_LAG_NANOS
                 && areElsewhere(follower.certifier().witnesses())) {
             announcer.proposeWitnesses(node.site().firstWitnesses(), nowNanos);

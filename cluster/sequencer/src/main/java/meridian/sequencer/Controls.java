@@ -60,6 +60,7 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
         admin.fact("recovery_needs", () -> consensus.overrides().silentVotersNeeded());
         admin.fact("timeline", () -> Timelines.nameOf(applier.timelines().currentId()));
         admin.fact("members", this::memberNames);
+        admin.fact("out_of_reach", () -> namesOf(consensus.votersMissed()));
         Standby standby = consensus.standby();
         admin.readiness(
                 "consensus",
@@ -194,7 +195,11 @@ record Controls(Node node, RaftMember raft, Consensus consensus, Applier applier
     }
 
     private List<String> memberNames() {
-        return raft.membership().voters().stream()
+        return namesOf(raft.membership().voters());
+    }
+
+    private List<String> namesOf(List<Integer> ids) {
+        return ids.stream()
                 .map(id -> node.cluster().node(id).map(NodeConfig::name).orElse("node " + id))
                 .toList();
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,23 @@ class PartialCutTest {
             });
 
             cluster.trade(100);
+        }
+    }
+
+    @Test
+    void aLeaderDoesNotMissAVoterThatItsFileNoLongerLists(@TempDir Path directory) throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 5)) {
+            cluster.stayOnOneBoot(directory.resolve("memory"));
+            cluster.crash(ONE_END);
+            cluster.useFile(cluster.fileWithout(List.of(OTHER_END)));
+            cluster.start(ONE_END);
+            cluster.crash("sequencer-5");
+
+            cluster.await(
+                    "it to miss the dead one",
+                    () -> cluster.status(ONE_END).get("out_of_reach").toString().contains("sequencer-5"));
+
+            assertThat(cluster.status(ONE_END)).containsEntry("out_of_reach", List.of("sequencer-5"));
         }
     }
 

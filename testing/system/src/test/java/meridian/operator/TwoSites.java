@@ -48,9 +48,13 @@ final class TwoSites implements AutoCloseable {
     private final Map<String, LongLink> linksToNorth = new TreeMap<>();
     private final Map<String, LocalCluster> sites = new TreeMap<>();
 
-    /** @param layout that of each site, whose name comes before those of its nodes */
+    /**
+     * Two sites whose orders do not wait for the standby.
+     *
+     * @param layout that of each site, whose name comes before those of its nodes
+     */
     TwoSites(ClusterLayout layout, Duration roundTrip, Launch launch) throws IOException {
-        this(layout, roundTrip, launch, false);
+        this(layout.set(Setting.ACCEPT_UNBOUNDED_LOSS, 1), roundTrip, launch, false);
     }
 
     TwoSites(ClusterLayout layout, Duration roundTrip, Launch launch, boolean hasArbiter) throws IOException {

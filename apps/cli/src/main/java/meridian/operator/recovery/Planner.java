@@ -57,7 +57,11 @@ public final class Planner {
                 .filter(sequencer -> !sequencer.json().path("stands_by").asBoolean())
                 .toList();
         Optional<NodeStatus> best = members.stream().max(BY_LOG);
-        List<String> needed = best.map(member -> member.texts("recovery_needs")).orElse(List.of());
+        List<String> needed = members.stream()
+                .flatMap(member -> member.texts("recovery_needs").stream())
+                .distinct()
+                .sorted()
+                .toList();
         boolean membersCanGoOn = best.isPresent()
                 && needed.isEmpty()
                 && 2L * members.size() > best.get().number("voters")

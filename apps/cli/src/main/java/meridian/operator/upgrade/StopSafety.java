@@ -27,6 +27,8 @@ public record StopSafety(List<NodeStatus> statuses) {
                 .filter(status -> status.node().sharesASiteWith(node))
                 .toList());
         return whyQuorumBreaks("sequencers", sequencers(), voters(), lost)
+                .or(() -> whyNobodyCouldLead(lost))
+                .or(() -> whyTheLossBoundStops(lost))
                 .or(() -> whyMembersAreUnsure().filter(why -> node.has(NodeRole.SEQUENCER)))
                 .or(() -> whyQuorumBreaks(
                         "witnesses",
@@ -130,6 +132,47 @@ public record StopSafety(List<NodeStatus> statuses) {
                 .orElse(sequencers().size());
     }
 
+    /** A follower is ready while it hears the leader, even if it reaches no other member. */
+    private Optional<String> whyNobodyCouldLead(Predicate<NodeStatus> lost) {
+        List<NodeStatus> left = sequencers().stream()
+                .filter(lost.negate().and(NodeStatus::ready))
+                .toList();
+        Predicate<NodeStatus> reachesAMajority = member -> 2
+                        * left.stream()
+                                .filter(peer -> !member.texts("out_of_reach").contains(peer.name()))
+                                .count()
+                > voters();
+        return Await.unless(
+                sequencers().stream().noneMatch(lost) || left.stream().anyMatch(reachesAMajority),
+                "the other sequencers could elect no leader"
+                        + left.stream()
+                                .filter(member -> !member.texts("out_of_reach").isEmpty())
+                                .map(member -> "; " + member.name() + " cannot reach "
+                                        + String.join(", ", member.texts("out_of_reach")))
+                                .collect(Collectors.joining()));
+    }
+
+    /** Only under {@code max_loss_ms} is there a place with a relay and no sequencer. */
+    private Optional<String> whyTheLossBoundStops(Predicate<NodeStatus> lost) {
+        boolean isBounded = ofRole(NodeRole.RELAY).stream()
+                .anyMatch(relay -> ofRole(NodeRole.SEQUENCER).stream()
+                        .noneMatch(sequencer -> sequencer.node().sharesASiteWith(relay.node())));
+        List<NodeStatus> venue = Cluster.leaderAmong(statuses)
+                .map(List::of)
+                .orElseGet(() -> ofRole(NodeRole.SEQUENCER).stream()
+                        .filter(sequencer -> sequencer.number("voter") == 1)
+                        .toList());
+        List<NodeStatus> outside = ofRole(NodeRole.RELAY).stream()
+                .filter(relay -> venue.stream().noneMatch(voter -> voter.node().sharesASiteWith(relay.node())))
+                .toList();
+        return Await.unless(
+                !isBounded
+                        || outside.stream().noneMatch(lost)
+                        || outside.stream().anyMatch(lost.negate().and(NodeStatus::ready)),
+                "max_loss_ms needs a relay outside the venue's site, and no other would be ready"
+                        + troubles(outside, lost));
+    }
+
     private Optional<String> whyMembersAreUnsure() {
         return Await.unless(
                 statuses.stream().noneMatch(status -> status.number("members_changing") == 1),
@@ -151,35 +194,6 @@ public record StopSafety(List<NodeStatus> statuses) {
                         || 2 * left <= Set.copyOf(members).size())
                 .map(status -> "those members count on " + status.name() + ", which " + StopClaims.explanation(status))
                 .findFirst();
-    }
-
-    /** The disks of nodes that stand by limit nothing. They would with these members, and so would those of their site's relays. */
-    public Optional<String> whyDisksRuleOut(List<String> members) {
-        List<NodeStatus> after = ofRole(NodeRole.SEQUENCER).stream()
-                .filter(status -> members.contains(status.name()))
-                .toList();
-        List<NodeStatus> relays =
-                relaysBeside(Cluster.leaderAmong(statuses).stream().toList());
-        List<NodeStatus> relaysAfter = relaysBeside(after);
-        return whyDisksGetWorse(
-                        diskLevel(answering(sequencers()), voters() / 2 + 1), answering(after), after.size() / 2 + 1)
-                .or(() -> relaysAfter.containsAll(relays)
-                        ? Optional.empty()
-                        : whyDisksGetWorse(
-                                diskLevel(answering(relays), (relays.size() + 1) / 2),
-                                answering(relaysAfter),
-                                (relaysAfter.size() + 1) / 2));
-    }
-
-    private List<NodeStatus> relaysBeside(List<NodeStatus> sequencers) {
-        return ofRole(NodeRole.RELAY).stream()
-                .filter(relay ->
-                        sequencers.stream().anyMatch(each -> each.node().sharesASiteWith(relay.node())))
-                .toList();
-    }
-
-    private static List<NodeStatus> answering(List<NodeStatus> nodes) {
-        return nodes.stream().filter(NodeStatus::answered).toList();
     }
 
     /** A witness that is down cannot say that it is one, so the replica that is furthest on is asked. */

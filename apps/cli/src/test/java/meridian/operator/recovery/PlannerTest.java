@@ -120,7 +120,9 @@ class PlannerTest {
     @Test
     void aMajorityWhoseOverrideWouldBeRefusedIsPromotedInstead() {
         List.of("west-sequencer-1", "west-sequencer-2", "west-sequencer-3", "arbiter")
-                .forEach(name -> ofSeven(name).putArray("recovery_needs").add("east-sequencer-1"));
+                .forEach(this::ofSeven);
+        // The others heard east before it was lost.
+        answer("west-sequencer-3").putArray("recovery_needs").add("east-sequencer-1");
 
         assertThat(plan(layout.atTwoSites().build()).orElseThrow().way()).isEqualTo(Plan.Way.AT_ANOTHER_SITE);
     }

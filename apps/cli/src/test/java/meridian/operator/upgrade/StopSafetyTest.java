@@ -229,24 +229,28 @@ class StopSafetyTest {
     }
 
     @Test
-    void noMembersAreChosenWhoseDisksOrRelaysWouldLimitTheVenue() {
+    void aSequencerStaysWhileTheOtherTwoCannotReachEachOther() {
+        json("sequencer-b").putArray("out_of_reach").add("sequencer-c");
+        json("sequencer-c").putArray("out_of_reach").add("sequencer-b");
+
+        assertThat(verdict("sequencer-a")).contains("could elect no leader", "sequencer-b cannot reach sequencer-c");
+        assertThat(verdict("sequencer-b")).isEqualTo("may stop");
+    }
+
+    @Test
+    void theLastRelayThatALossBoundCanUseStays() {
         var members = json("sequencer-a").put("leader", 1).putArray("members");
         Stream.of("a", "b", "c").forEach(machine -> members.add("sequencer-" + machine));
-        for (NodeRole role : List.of(NodeRole.SEQUENCER, NodeRole.RELAY)) {
-            NodeConfig node = new NodeConfig(
-                    900, "west-" + role.label(), Set.of(role), "w", "w", "w", 1, Path.of("w"), "", "west");
-            statuses.put(node.name(), new NodeStatus(node, json("sequencer-b").deepCopy()));
+        for (String site : List.of("west", "north")) {
+            NodeConfig relay = new NodeConfig(
+                    900, site + "-relay", Set.of(NodeRole.RELAY), site, site, site, 1, Path.of(site), "", site);
+            statuses.put(relay.name(), new NodeStatus(relay, json("sequencer-b").deepCopy()));
         }
-        StopSafety safety = new StopSafety(List.copyOf(statuses.values()));
-        assertThat(safety.whyDisksRuleOut(List.of("west-sequencer"))).isEmpty();
+        assertThat(verdict("north-relay")).isEqualTo("may stop");
 
-        for (String name : List.of("west-relay", "west-sequencer")) {
-            json(name).put("disk_level", 2);
-            assertThat(safety.whyDisksRuleOut(List.of("west-sequencer")).orElse(""))
-                    .endsWith("short of disk: " + name);
-        }
-        assertThat(safety.whyDisksRuleOut(List.of("sequencer-a", "sequencer-b", "west-sequencer")))
-                .isEmpty();
+        takeDown("west-relay");
+
+        assertThat(verdict("north-relay")).contains("max_loss_ms needs a relay", "west-relay: does not answer");
     }
 
     private Stream<String> nextToStop(int mostSpares, String... waiting) {

@@ -50,7 +50,7 @@ public final class ZoneWarnings {
     }
 
     private static Stream<String> ofPlaces(ClusterConfig cluster, List<NodeStatus> statuses) {
-        if (!cluster.hasArbiter()) {
+        if (!cluster.bothSitesVote()) {
             return cluster.hasStandby() && cluster.get(Setting.MAX_LOSS_MS) == 0
                     ? Stream.of(
                             "Warning: the two sites have no arbiter, so losing one would need an operator and lose the last orders. See docs/standby.md.")
@@ -58,6 +58,15 @@ public final class ZoneWarnings {
         }
         List<Integer> voters = new ZoneWarnings(cluster, statuses)
                 .voters.stream().map(NodeConfig::id).toList();
+        if (!cluster.hasArbiter()) {
+            return Stream.of(
+                    cluster.siteWithAMajorityOf(voters)
+                            .map(site -> "Warning: orders are stored at " + site + " alone, until cluster version "
+                                    + cluster.versionForBothSitesToVote()
+                                    + " is final and the sequencers of both sites answer. See docs/standby.md.")
+                            .orElse(
+                                    "Warning: the two sites have no arbiter, so losing either would stop trading until an operator promotes the other. See docs/standby.md."));
+        }
         return cluster.placesNeededBy(voters).stream()
                 .map(place -> "Warning: losing the site " + place + " would leave no majority of the " + voters.size()
                         + " sequencers that vote. See docs/standby.md.");

@@ -36,7 +36,11 @@ final class SiteRules {
     private static void checkLossBound(TomlTable top, ClusterConfig cluster) {
         long millis = cluster.get(Setting.MAX_LOSS_MS);
         boolean arbiterIsARelay = cluster.nodes(NodeRole.RELAY).stream().anyMatch(cluster::isArbiter);
-        if (millis > 0 && !arbiterIsARelay) {
+        if (cluster.get(Setting.ACCEPT_UNBOUNDED_LOSS) == 1 && cluster.places().size() > MOST_SITES) {
+            throw top.refusal(
+                    "settings",
+                    "has accept_unbounded_loss, which is for two sites without an arbiter. Take one or the other out");
+        } else if (millis > 0 && !arbiterIsARelay) {
             throw top.refusal(
                     "settings", "has max_loss_ms, which needs two sites and a third that has nothing but relays");
         } else if (millis == 0 && arbiterIsARelay) {

@@ -24,7 +24,7 @@ final class LeadingSite {
         NodeConfig own = node.config();
         // The other nodes have no lasting link to the sequencers, and do the same at either site.
         if (own.carriesOrders() || own.isReplica()) {
-            boolean votesAnyway = own.has(NodeRole.SEQUENCER) && node.cluster().hasArbiter();
+            boolean votesAnyway = own.has(NodeRole.SEQUENCER) && node.cluster().bothSitesVote();
             node.admin().gauge("standby", "1 while this node stands by", () -> standsBy && !votesAnyway ? 1 : 0);
         }
     }

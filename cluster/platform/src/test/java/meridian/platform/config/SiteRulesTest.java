@@ -67,7 +67,22 @@ class SiteRulesTest {
         assertThat(cluster.placesNeededBy(
                         cluster.firstVoters().stream().map(NodeConfig::id).toList()))
                 .isEmpty();
-        assertThat(withSites("east", "west").firstVoters()).hasSize(3);
+    }
+
+    @Test
+    void twoSitesAloneBothVoteUnlessTheFileAcceptsALoss() throws IOException {
+        ClusterConfig cluster = withSites("east", "west");
+        ClusterConfig lossy = writtenAndRead(acceptingALoss(cluster));
+
+        assertThat(cluster.firstVoters()).hasSize(6);
+        assertThat(lossy.firstVoters()).extracting(NodeConfig::site).containsExactly("east", "east", "east");
+        assertThatThrownBy(() -> writtenAndRead(
+                        acceptingALoss(withOnly("north-sequencer-1", withSites("east", "west", "north")))))
+                .hasMessageContaining("for two sites without an arbiter");
+    }
+
+    private static ClusterConfig acceptingALoss(ClusterConfig cluster) {
+        return new ClusterConfig(cluster.name(), "", cluster.nodes(), Map.of(Setting.ACCEPT_UNBOUNDED_LOSS, 1L));
     }
 
     @Test

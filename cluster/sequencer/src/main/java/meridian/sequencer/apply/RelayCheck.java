@@ -59,8 +59,8 @@ public final class RelayCheck {
     /** A relay that was once seen ahead has proved the loss, even if it then dies. */
     private final Map<NodeConfig, HistoryEnd> ahead = new LinkedHashMap<>();
 
-    private final boolean hasArbiter;
-    /** With an arbiter the best log may be anywhere, and the venue's last records at any of these. */
+    private final boolean bothSitesVote;
+    /** If both sites vote the best log may be anywhere, and the venue's last records at any of these. */
     private Set<String> votingSites = Set.of();
 
     private long neededSinceNanos;
@@ -155,7 +155,7 @@ public final class RelayCheck {
         this.applier = applier;
         relays = node.cluster().nodes(NodeRole.RELAY);
         lost = new LostRelays(node);
-        hasArbiter = node.cluster().hasArbiter();
+        bothSitesVote = node.cluster().bothSitesVote();
     }
 
     /** Of a relay, or of the sender of a sighting. */
@@ -279,7 +279,7 @@ public final class RelayCheck {
     }
 
     private boolean isHere(NodeConfig relay) {
-        return relay.sharesASiteWith(node.config()) || (hasArbiter && votingSites.contains(relay.site()));
+        return relay.sharesASiteWith(node.config()) || (bothSitesVote && votingSites.contains(relay.site()));
     }
 
     /** Whether the venue is known to have gone on without the relay's last records. */

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
+import meridian.protocol.sbe.DiskLevel;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.intake.VenueClock;
 import meridian.sequencer.numbering.TimelineStart;
@@ -61,6 +62,7 @@ public final class Leadership implements ReplicatedLog {
 
     private long appendedIndex = REFUSED;
     private volatile long appendedTerm = NOT_LEADING;
+    private volatile Report ownReport;
     private long reviewedTerm;
     private long flushedIndex;
     private int slowDiskScore;
@@ -93,7 +95,8 @@ public final class Leadership implements ReplicatedLog {
         this.links = links;
         this.cut = cut;
         members = new MemberChanges(node, raft, this);
-        site = new VenueSite(node.cluster(), node.config());
+        LastVenue lastVenue = new LastVenue(node);
+        site = new VenueSite(node.cluster(), node.config(), lastVenue.recall(), lastVenue::remember);
         enrolment = new Enrolment(node, members);
         steppedAsideNanos = node.clock().nanoTime() - STEP_ASIDE_PAUSE_NANOS;
     }
@@ -156,6 +159,10 @@ public final class Leadership implements ReplicatedLog {
     public NodeConfig handOver(Optional<NodeConfig> chosen) throws IOException {
         RaftServer server = requireLeading();
         Report successor = successor(server, chosen);
+        Optional<String> objection = disks().whyWorseUnder(successor);
+        if (objection.isPresent()) {
+            throw new IOException(objection.get());
+        }
         try {
             server.handOver(successor.id()).get(LONGEST_HANDOVER_SECONDS, TimeUnit.SECONDS);
             return node.cluster().node(successor.id()).orElseThrow();
@@ -185,6 +192,16 @@ public final class Leadership implements ReplicatedLog {
         return members;
     }
 
+    /** Once for each survey. */
+    void onOwnReport(Report own) {
+        ownReport = own;
+    }
+
+    /** For a leader, which has been surveyed before it could stand. */
+    DiskOutlook disks() {
+        return new DiskOutlook(node.cluster(), ownReport, inTouch());
+    }
+
     boolean isAwayFromVenue() {
         return site.isAway();
     }
@@ -194,6 +211,10 @@ public final class Leadership implements ReplicatedLog {
         site.review(own, inTouch(), server.wasHandedTheLeadOf(own.term()), nowNanos)
                 .flatMap(wanted -> site.at(wanted, successors(server)).stream()
                         .filter(peer -> server.isCloseBehind(peer.last()))
+                        // A venue that stands still keeps its orders, and one with full disks does not.
+                        .filter(peer -> site.isAway()
+                                || peer.relaysDisks() != DiskLevel.Full
+                                || own.relaysDisks() == DiskLevel.Full)
                         .max(FITNESS))
                 .ifPresent(successor -> passOn(server, successor));
         if (leadingTerm() != NOT_LEADING) {

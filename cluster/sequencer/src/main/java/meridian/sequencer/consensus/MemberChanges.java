@@ -120,12 +120,13 @@ public final class MemberChanges {
     }
 
     private void advance(RaftServer server, long nowNanos) {
+        DiskOutlook disks = leadership.disks();
         MemberSteps steps = new MemberSteps(
                 server.membership().voters(),
-                target,
+                disks.roomiestFirst(target),
                 ready(server),
                 node.config().id());
-        Optional<String> obstacle = obstacle(steps);
+        Optional<String> obstacle = obstacle(steps).or(() -> disks.whyWorseWith(target));
         if (obstacle.isEmpty()) {
             take(server, steps);
         } else if (nowNanos - steppedNanos > PATIENCE_NANOS) {

@@ -1,5 +1,6 @@
 package meridian.sequencer.consensus;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ final class PartialCut {
     private final Map<Integer, Spell> spells = new HashMap<>();
     private long surveys;
     private int voters;
-    private int missed;
+    private volatile List<Integer> missed = List.of();
     private volatile int heard;
 
     /** For how long a voter has been in touch, or out of it. */
@@ -38,7 +39,7 @@ final class PartialCut {
         surveys++;
         spells.keySet().retainAll(voterIds);
         voters = voterIds.size();
-        missed = 0;
+        List<Integer> absent = new ArrayList<>();
         int steady = 0;
         for (int id : voterIds) {
             boolean answers = id == self || inTouch.stream().anyMatch(peer -> peer.id() == id);
@@ -50,10 +51,11 @@ final class PartialCut {
             if (answers && nanos >= STEADY_NANOS) {
                 steady++;
             } else if (!answers && nanos >= MISSED_NANOS && surveys - spell.sinceSurvey() >= MISSED_SURVEYS) {
-                missed++;
+                absent.add(id);
             }
         }
         heard = steady;
+        missed = absent;
     }
 
     /** For any thread. */
@@ -61,8 +63,13 @@ final class PartialCut {
         return heard;
     }
 
+    /** For any thread. */
+    List<Integer> votersMissed() {
+        return missed;
+    }
+
     /** The lead moves only to a member that reaches more voters, so it cannot pass back and forth. */
     boolean isBridgedBy(Report peer) {
-        return missed > 0 && peer.votersHeard() > voters - missed;
+        return !missed.isEmpty() && peer.votersHeard() > voters - missed.size();
     }
 }

@@ -2,6 +2,7 @@ package meridian.sequencer.consensus;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import meridian.platform.ClusterConfig;
 import meridian.platform.NodeConfig;
@@ -10,7 +11,7 @@ import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
 
 /**
- * Decides which site a leader may take input at, when both sites and an arbiter vote. Any voter with the best log can win an election,
+ * Decides which site a leader may take input at, when both sites vote. Any voter with the best log can win an election,
  * but a change of site costs every client its connection. So one that wins away from the venue's site hands the lead back, unless most
  * of that site's sequencers are gone. The arbiter always hands it on, and so does a leader whose site cannot trade while the other could.
  * Safety depends on none of this: see {@code docs/models/arbiter.pml}.
@@ -20,6 +21,9 @@ final class VenueSite {
     /** How long the lead is offered to one site before the other has its turn. A site that answers may still be unable to win. */
     static final long TURN_NANOS = 2_000_000_000L;
 
+    /** When all have just started, the members at the venue's site may still be replaying their logs. */
+    static final long FIRST_TURN_NANOS = 10 * TURN_NANOS;
+
     /** Two seconds, or six in an idle venue, of which a pause of this member's own is no part. */
     static final int CRIPPLED_SURVEYS = 80;
 
@@ -28,11 +32,12 @@ final class VenueSite {
 
     private final ClusterConfig cluster;
     private final NodeConfig self;
-    private final boolean hasArbiter;
+    private final boolean bothSitesVote;
     private final boolean isArbiter;
     private final List<String> sites;
+    private final Consumer<String> onTrading;
     private volatile String venue;
-    /** Until it has heard better, a member that has just started takes the first site for the venue, but does not say so. */
+    /** Until it has heard better, a member that has just started takes the last site that it knew for the venue, but does not say so. */
     private volatile boolean isKnown;
 
     private boolean hasBeenAble;
@@ -40,14 +45,19 @@ final class VenueSite {
     private long offeredNanos;
     private int crippledSurveys;
 
-    VenueSite(ClusterConfig cluster, NodeConfig self) {
+    /**
+     * @param lastVenue the site at which the venue traded before this member started
+     * @param onTrading is told, again and again, the site at which it trades now
+     */
+    VenueSite(ClusterConfig cluster, NodeConfig self, String lastVenue, Consumer<String> onTrading) {
+        this.onTrading = onTrading;
         this.cluster = cluster;
         this.self = self;
-        hasArbiter = cluster.hasArbiter();
+        bothSitesVote = cluster.bothSitesVote();
         isArbiter = cluster.isArbiter(self);
         sites = cluster.sites();
-        venue = hasArbiter ? sites.get(0) : self.site();
-        isKnown = !hasArbiter;
+        venue = bothSitesVote ? lastVenue : self.site();
+        isKnown = !bothSitesVote;
     }
 
     /** Whether the venue is at another site than this member's, as far as it has heard. It then takes no input, even if it leads. */
@@ -61,10 +71,17 @@ final class VenueSite {
      * @param wasHandedTheLead whether the last leader chose it, as in a planned move
      */
     Optional<String> review(Report own, List<Report> inTouch, boolean wasHandedTheLead, long nowNanos) {
-        if (!hasArbiter) {
+        if (!bothSitesVote) {
             return Optional.empty();
         }
         hasBeenAble |= own.is(Flag.SITE_COULD_TRADE);
+        // While all nodes are being stopped, the lead may pass to a site that never trades.
+        Stream.concat(Stream.of(own), inTouch.stream())
+                .filter(member -> member.is(Flag.LEADS)
+                        && member.term() >= own.term()
+                        && !member.is(Flag.AWAY_FROM_VENUE)
+                        && member.is(Flag.SITE_COULD_TRADE))
+                .forEach(leader -> onTrading.accept(siteOf(leader)));
         if (!isKnown) {
             inTouch.stream()
                     .filter(peer -> !peer.is(Flag.AWAY_FROM_VENUE))
@@ -88,7 +105,7 @@ final class VenueSite {
             offering = true;
             offeredNanos = nowNanos;
         }
-        long turn = (nowNanos - offeredNanos) / TURN_NANOS;
+        long turn = (nowNanos - offeredNanos) / (isKnown ? TURN_NANOS : FIRST_TURN_NANOS);
         if (isArbiter) {
             Stream<String> inTurn = able.stream().filter(site -> site.equals(venue) == (turn % 2 == 0));
             return Stream.of(
@@ -106,7 +123,7 @@ final class VenueSite {
 
     /** Those at the venue's site if there are any, and never an arbiter. */
     List<Report> preferredAmong(List<Report> successors) {
-        if (!hasArbiter) {
+        if (!bothSitesVote) {
             return successors;
         }
         List<Report> atVenue = at(venue, successors);

@@ -1,7 +1,9 @@
 package meridian.sequencer.intake;
 
+import java.util.Optional;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Link;
+import meridian.protocol.sbe.DiskLevel;
 import meridian.stream.ingress.IngressFrames;
 import meridian.stream.ingress.Window;
 import org.agrona.collections.LongArrayQueue;
@@ -82,6 +84,11 @@ final class Submitter {
 
     boolean followsTheStream() {
         return (roles & IngressFrames.FOLLOWS_THE_STREAM) != 0;
+    }
+
+    /** Empty unless it speaks for a relay's disk. A relay that is slow to speak again has no more room for that. */
+    Optional<DiskLevel> relaysDisk() {
+        return IngressFrames.relaysDiskIn(roles);
     }
 
     boolean missesTheLeader() {

@@ -8,6 +8,7 @@ import java.util.Set;
 import meridian.protocol.links.ReportWantedEncoder;
 import meridian.protocol.links.SequencerReportDecoder;
 import meridian.protocol.links.SequencerReportEncoder;
+import meridian.protocol.sbe.DiskLevel;
 import meridian.sequencer.peer.Lives;
 import meridian.sequencer.peer.PeerFrame;
 
@@ -110,14 +111,32 @@ public record Report(
         RELAY_FORGETFUL,
         /** It has passed over what a relay holds, because an operator has told it to go on without that relay. */
         RELAY_GIVEN_UP,
-        /** The cluster has an arbiter, and the venue is at another site than this member's. It takes no input, even if it leads. */
+        /** Both sites vote, and the venue is at another site than this member's. It takes no input, even if it leads. */
         AWAY_FROM_VENUE,
-        /** The cluster has an arbiter, and the front ends and replicas that reach this member from its own site could give outcomes. */
+        /** Both sites vote, and the front ends and replicas that reach this member from its own site could give outcomes. */
         SITE_COULD_TRADE,
         /** With {@link #RELAY_AHEAD}: no relay holds those records, and only a replica or a backup has seen them. */
         ONLY_SIGHTED,
         /** It knows of no relay at another site that is within {@code max_loss_ms} of it, so as a leader it would take no input. */
-        WITHOUT_LEASE
+        WITHOUT_LEASE,
+        /** Its own disk is low or full. */
+        DISK_SHORT,
+        DISK_FULL,
+        /** The same for the relays of its site, without which that site could not be the venue. */
+        RELAYS_SHORT,
+        RELAYS_FULL
+    }
+
+    public DiskLevel ownDisk() {
+        return levelBy(Flag.DISK_SHORT, Flag.DISK_FULL);
+    }
+
+    public DiskLevel relaysDisks() {
+        return levelBy(Flag.RELAYS_SHORT, Flag.RELAYS_FULL);
+    }
+
+    private DiskLevel levelBy(Flag isShort, Flag isFull) {
+        return is(isFull) ? DiskLevel.Full : is(isShort) ? DiskLevel.Low : DiskLevel.Ample;
     }
 
     public boolean is(Flag flag) {

@@ -50,7 +50,7 @@ public final class Standby {
     private final RelayCheck relays;
     private final LogTails logs;
     private final FollowedNumbers numbers;
-    private final boolean hasArbiter;
+    private final boolean bothSitesVote;
     private final boolean isArbiter;
 
     private long roundNanos;
@@ -78,7 +78,7 @@ public final class Standby {
         this.raft = raft;
         this.guard = guard;
         this.applier = applier;
-        hasArbiter = node.cluster().hasArbiter();
+        bothSitesVote = node.cluster().bothSitesVote();
         isArbiter = node.cluster().isArbiter(node.config());
         numbers = new FollowedNumbers(node, applier);
         roundNanos = node.clock().nanoTime() - ROUND_NANOS;
@@ -167,7 +167,7 @@ public final class Standby {
         Membership members = leader.get().membership();
         boolean ledFromHere = node.site().node(leader.get().id()).isPresent();
         boolean votes = members.contains(node.config().id());
-        boolean keepsALog = ledFromHere || (hasArbiter && votes);
+        boolean keepsALog = ledFromHere || (bothSitesVote && votes);
         if (keepsALog && !keptALog) {
             node.background().execute(numbers::forget);
         }

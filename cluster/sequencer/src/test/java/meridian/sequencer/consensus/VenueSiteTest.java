@@ -3,6 +3,7 @@ package meridian.sequencer.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -27,6 +28,7 @@ class VenueSiteTest {
     private static final String W2 = "west-sequencer-2";
     private static final String W3 = "west-sequencer-3";
 
+    private final List<String> traded = new ArrayList<>();
     private final ClusterConfig cluster = new ClusterLayout(Path.of("unused"))
             .nodes(NodeRole.SEQUENCER, 3)
             .nodes(NodeRole.RELAY, 1)
@@ -128,6 +130,28 @@ class VenueSiteTest {
         assertThat(atAColdStart.isAway()).isFalse();
     }
 
+    @Test
+    void afterARestartOfAllTheLeadGoesBackToWhereTheVenueTraded() {
+        VenueSite site = new VenueSite(cluster, cluster.node(E1).orElseThrow(), "west", traded::add);
+        List<Report> west = List.of(report(W1, Flag.AWAY_FROM_VENUE), report(W2, Flag.AWAY_FROM_VENUE));
+
+        assertThat(site.review(report(E1, Flag.LEADS, Flag.AWAY_FROM_VENUE), west, false, 0))
+                .contains("west");
+        assertThat(site.review(report(E1, Flag.LEADS, Flag.AWAY_FROM_VENUE), west, false, 2 * VenueSite.TURN_NANOS))
+                .contains("west");
+    }
+
+    @Test
+    void onlyASiteThatLeadsAndCouldTradeIsRemembered() {
+        VenueSite site = of(E1);
+
+        site.review(report(E1), List.of(leader(W1), report(W2, Flag.SITE_COULD_TRADE)), false, 0);
+        assertThat(traded).isEmpty();
+
+        site.review(report(E1), List.of(report(W1, Flag.LEADS, Flag.SITE_COULD_TRADE)), false, 0);
+        assertThat(traded).containsExactly("west");
+    }
+
     /** One that knows east to be the venue. */
     private VenueSite of(String name) {
         VenueSite site = justStarted(name);
@@ -136,7 +160,7 @@ class VenueSiteTest {
     }
 
     private VenueSite justStarted(String name) {
-        return new VenueSite(cluster, cluster.node(name).orElseThrow());
+        return new VenueSite(cluster, cluster.node(name).orElseThrow(), "east", traded::add);
     }
 
     private List<Report> peers(String... names) {

@@ -39,6 +39,25 @@ class ForksTest {
         }
     }
 
+    @Test
+    void anArbiterIsSupersededByAPromotionThatMostOfOneSiteHaveTaken(@TempDir Path directory) {
+        try (LiveNode node = LiveNode.embedded(
+                new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 3).build(), "sequencer-1")) {
+            Roll roll = new Roll(node, Lives.NO_LIFE);
+            roll.historyIs(() -> own);
+            List<Peer> east = List.of(greetedBy(2, own, roll), greetedBy(3, own, roll), greetedBy(4, own, roll));
+            List<Peer> oneOfWest =
+                    List.of(greetedBy(5, WINNER, roll), greetedBy(6, own, roll), greetedBy(7, own, roll));
+            List<Peer> twoOfWest =
+                    List.of(greetedBy(5, WINNER, roll), greetedBy(6, WINNER, roll), greetedBy(7, own, roll));
+
+            assertThat(new Forks(roll, List.of(), List.of(east, oneOfWest)).successor())
+                    .isEmpty();
+            assertThat(new Forks(roll, List.of(), List.of(east, twoOfWest)).successor())
+                    .contains(WINNER.timelines());
+        }
+    }
+
     private static Peer greetedBy(int id, HistoryEnd history, Roll roll) {
         Lives lives = Lives.UNKNOWN.with(id, 1);
         ByteBuffer body =

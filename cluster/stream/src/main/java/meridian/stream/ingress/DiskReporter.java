@@ -24,7 +24,7 @@ public final class DiskReporter implements Duty {
 
     private final Node node;
     private final IntSupplier voters;
-    private final Ingress ingress;
+    private final SequencerClient ingress;
     private final DiskMarks marks;
     private final Ballast ballast;
     private final UnsafeBuffer message = new UnsafeBuffer(new byte[MESSAGE_BYTES]);
@@ -55,17 +55,28 @@ public final class DiskReporter implements Duty {
     }
 
     /** @param voters how many there are, or 0 while this node's disk is of no use to the venue. For any thread */
-    public static void start(Node node, IntSupplier voters) {
+    public static DiskReporter start(Node node, IntSupplier voters) {
         Network network = node.newNetwork();
-        node.run("disk", network, new DiskReporter(node, network, voters));
+        DiskReporter reporter = new DiskReporter(node, network, voters);
+        node.run("disk", network, reporter);
+        return reporter;
+    }
+
+    /** For any thread. */
+    public DiskLevel level() {
+        return level;
+    }
+
+    public static int relaysNeeded(ClusterConfig site) {
+        return (site.nodes(NodeRole.RELAY).size() + 1) / 2;
     }
 
     /** Fills in how many of the writer's kind the venue needs: a majority of the voters, or half of the relays. */
     public static void describe(NodeConfig writer, ClusterConfig cluster, int voters, DiskReportEncoder report) {
         boolean sequencer = writer.has(NodeRole.SEQUENCER);
-        int relays = cluster.site(writer.site()).nodes(NodeRole.RELAY).size();
+
         report.sequencer(sequencer ? Flag.Yes : Flag.No)
-                .quorum((short) (sequencer ? voters / 2 + 1 : (relays + 1) / 2));
+                .quorum((short) (sequencer ? voters / 2 + 1 : relaysNeeded(cluster.site(writer.site()))));
     }
 
     @Override
@@ -74,6 +85,9 @@ public final class DiskReporter implements Duty {
             measuring = true;
             dueNanos = nowNanos + INTERVAL_NANOS;
             node.background().execute(this::measure);
+        }
+        if (node.config().has(NodeRole.RELAY)) {
+            ingress.sayOfRelaysDisk(level);
         }
         // One at a time, so that an outage piles up none. A standby's disks must not stop the venue.
         if (unreported && ingress.available() && ingress.pendingBytes() == 0) {

@@ -1,6 +1,8 @@
 package meridian.stream.ingress;
 
+import java.util.Optional;
 import meridian.platform.NodeConfig;
+import meridian.protocol.sbe.DiskLevel;
 
 /**
  * The terms on which a submitter and a sequencer talk. Their messages are in {@code links.xml}.
@@ -25,7 +27,16 @@ public final class IngressFrames {
     /** Beside those bits: it hears the leader, but its batches do not get there. */
     public static final int BATCHES_MISS_THE_LEADER = 1 << 29;
 
+    /** Beside those bits, two for a relay's disk: 0 if it says nothing, and otherwise its level plus one. */
+    static final int RELAYS_DISK_SHIFT = 27;
+
     private IngressFrames() {}
+
+    /** Empty unless the submitter speaks for a relay's disk. */
+    public static Optional<DiskLevel> relaysDiskIn(int roles) {
+        int said = roles >> RELAYS_DISK_SHIFT & 3;
+        return said == 0 ? Optional.empty() : Optional.of(DiskLevel.get((short) (said - 1)));
+    }
 
     /** A bit for each of the node's roles, by ordinal. */
     public static int rolesOf(NodeConfig node) {

@@ -82,10 +82,10 @@ public final class StreamReader implements Duty {
                         .deliver(handler, Long.MAX_VALUE));
     }
 
-    /** Every other keeper of the stream: its site's relays and sequencers, and with an arbiter then the other sequencers. */
+    /** Every other keeper of the stream: its site's relays and sequencers, and if both sites vote then the other sequencers. */
     public static List<InetSocketAddress> sourcesFor(Node node) {
         ClusterConfig cluster = node.cluster();
-        ClusterConfig voting = cluster.hasArbiter() || cluster.isArbiter(node.config()) ? cluster : node.site();
+        ClusterConfig voting = cluster.bothSitesVote() || cluster.isArbiter(node.config()) ? cluster : node.site();
         return Stream.of(
                         node.site().nodes(NodeRole.RELAY),
                         node.site().nodes(NodeRole.SEQUENCER),

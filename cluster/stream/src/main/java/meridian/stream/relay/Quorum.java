@@ -51,11 +51,12 @@ final class Quorum implements AutoCloseable {
         this.sorted = new long[sources.length];
         this.leaderHelpsUntilNanos = node.clock().nanoTime();
         this.distantHelpUntilNanos = leaderHelpsUntilNanos;
-        boolean hasArbiter = node.cluster().hasArbiter();
-        this.majorityHere = hasArbiter ? node.site().nodes(NodeRole.SEQUENCER).size() / 2 + 1 : Integer.MAX_VALUE;
+        boolean bothSitesVote = node.cluster().bothSitesVote();
+        this.majorityHere =
+                bothSitesVote ? node.site().nodes(NodeRole.SEQUENCER).size() / 2 + 1 : Integer.MAX_VALUE;
         this.distant = new boolean[sources.length];
         for (int i = 0; i < distant.length; i++) {
-            distant[i] = hasArbiter && !sequencers.get(i).sharesASiteWith(node.config());
+            distant[i] = bothSitesVote && !sequencers.get(i).sharesASiteWith(node.config());
         }
         node.admin().counter("sequencer_dissents", "Times a sequencer left the majority's history", () -> dissents);
     }

@@ -33,7 +33,7 @@ public final class Relay implements Duty {
             log = StreamLog.open(node, shared.ring());
             recollection.onStreamOpened();
             PromotionFence fence = new PromotionFence(node);
-            if (node.cluster().hasStandby() && !node.cluster().hasArbiter()) {
+            if (node.cluster().hasStandby() && !node.cluster().bothSitesVote()) {
                 log.keepForced();
                 fence.offer(anySite -> {});
             }

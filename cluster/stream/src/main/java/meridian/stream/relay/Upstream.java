@@ -84,7 +84,7 @@ final class Upstream implements Standing, AutoCloseable {
         this.sequencers = new Quorum(node, network);
         this.withinSite = feederOf(network, Stream.concat(place.upstream().stream(), place.others().stream()));
         this.acrossSites =
-                isRoot && node.cluster().hasStandby() && !node.cluster().hasArbiter()
+                isRoot && node.cluster().hasStandby() && !node.cluster().bothSitesVote()
                         ? feederOf(
                                 network,
                                 place.acrossSites(node.config(), node.cluster().nodes(NodeRole.RELAY)).stream()
@@ -246,7 +246,7 @@ final class Upstream implements Standing, AutoCloseable {
         return firstHead;
     }
 
-    /** A standby's roots are children of the other site's relays, so they add nothing to the sequencers' work. With an arbiter, its own sequencers have the stream. */
+    /** A standby's roots are children of the other site's relays, so they add nothing to the sequencers' work. If both sites vote, its own sequencers have the stream. */
     private void chooseRelays() {
         Feeder wanted = node.standsBy() ? acrossSites : withinSite;
         if (wanted != relays) {

@@ -55,7 +55,7 @@ public final class MoveCommand extends WitnessChanger {
                 operator -> operator.setWitness(noWitness, false, present),
                 Map.of(RejectReason.InvalidField, "somebody is changing the witnesses; give the command again"));
 
-        if (cluster.config().hasArbiter()) {
+        if (movesByAHandover(cluster)) {
             handOver(cluster, site);
         } else {
             changeMembersAndWitnesses(cluster, site);
@@ -63,6 +63,15 @@ public final class MoveCommand extends WitnessChanger {
         awaitSessions(cluster);
         out().printf("%s is the venue, and the other site stands by.%n", siteName);
         return 0;
+    }
+
+    /** Two sites without an arbiter go on changing their members until the version is final that has both of them vote. */
+    private static boolean movesByAHandover(Cluster cluster) {
+        ClusterConfig config = cluster.config();
+        return config.hasArbiter()
+                || (config.bothSitesVote()
+                        && cluster.awaitLeader(PATIENCE).number("format_version")
+                                >= config.versionForBothSitesToVote());
     }
 
     /** Both sites vote already, and the witnesses follow the lead by themselves. */
@@ -73,8 +82,9 @@ public final class MoveCommand extends WitnessChanger {
                     .filter(sequencer -> leader.texts("members").contains(sequencer.name()))
                     .findFirst()
                     .orElseThrow(() -> new OperatorException("nothing was done, because no sequencer of " + siteName
-                            + " votes yet. They do once cluster version " + ClusterConfig.ARBITER_VERSION
-                            + " is final and every sequencer answers, the arbiter too"));
+                            + " votes yet. They do once cluster version "
+                            + cluster.config().versionForBothSitesToVote()
+                            + " is final and the sequencers of every place answer"));
             cluster.action(leader.node(), "transfer", Map.of("to", successor.name()));
             out().println(successor.name() + " leads.");
             out().flush();

@@ -28,7 +28,7 @@ import picocli.CommandLine.Parameters;
         description = "Make the standby site the venue, after the other site has been lost.",
         footer = {
             "",
-            "Whatever had not reached the standby is lost, and every book goes to cancel-only. Follow docs/runbooks/losing-a-site.md.",
+            "Whatever no node within reach holds is lost, and every book goes to cancel-only. Follow docs/runbooks/losing-a-site.md.",
             "If the command is interrupted, give it again."
         })
 public final class PromoteCommand extends ClusterCommand {
@@ -90,9 +90,9 @@ public final class PromoteCommand extends ClusterCommand {
                     "nothing was done, because " + leader.get().name() + " still leads. 'meridian move " + siteName
                             + "' moves a venue that runs, and loses nothing");
         }
-        if (!confirmed && cluster.config().hasArbiter()) {
+        if (!confirmed && cluster.config().bothSitesVote()) {
             throw new OperatorException(
-                    "nothing was done. With an arbiter, the venue goes on by itself and loses nothing as soon as most of its sequencers run and reach each other."
+                    "nothing was done. While both sites vote, the venue goes on by itself and loses nothing as soon as most of its sequencers run and reach each other."
                             + " If too many are gone for good, make sure that the other site can take no order, and then add --old-site-is-stopped");
         } else if (!confirmed) {
             throw new OperatorException(
@@ -117,7 +117,7 @@ public final class PromoteCommand extends ClusterCommand {
         reportLoss(promotion.lastSequence());
         awaitOutput(Timelines.nameOf(promotion.timelineId()), promotion.lastSequence());
         out().printf(
-                        "%s is the venue, in timeline %s. Its books take only cancels until you give 'meridian resume'.%n",
+                        "%s is the venue, in timeline %s. Its books take only cancels until you give 'meridian confirm-access' and 'meridian resume'.%n",
                         siteName, Timelines.nameOf(promotion.timelineId()));
         return 0;
     }
@@ -152,7 +152,8 @@ public final class PromoteCommand extends ClusterCommand {
                         siteName, leader.name(), leader.text("timeline"));
         long lastKept = leader.number("promoted_after");
         if (lastKept > 0) {
-            out().println("The last promotion put the books into cancel-only, until 'meridian resume'.");
+            out().println(
+                            "The last promotion put the books into cancel-only, until 'meridian confirm-access' and 'meridian resume'.");
             reportLoss(lastKept);
             awaitOutput(leader.text("timeline"), lastKept);
         }

@@ -85,11 +85,9 @@ public final class SequencerCommands {
                 Cluster cluster, NodeStatus firstLeader, List<String> members, PrintWriter out) {
             StopSafety safety = new Maintenance(cluster, Duration.ZERO).safety();
             List<String> names = members.stream().map(String::strip).toList();
-            safety.whyDrainsRuleOut(names)
-                    .or(() -> safety.whyDisksRuleOut(names))
-                    .ifPresent(why -> {
-                        throw new OperatorException(why);
-                    });
+            safety.whyDrainsRuleOut(names).ifPresent(why -> {
+                throw new OperatorException(why);
+            });
             String told = "";
             for (NodeStatus leader = firstLeader; ; leader = nextLeader(cluster)) {
                 String awaited = "an answer from " + leader.name();
@@ -156,8 +154,12 @@ public final class SequencerCommands {
                 .flatMap(name -> cluster.config().node(name).stream())
                 .map(NodeConfig::id)
                 .toList();
-        return cluster.config().hasArbiter()
-                && !cluster.config().placesNeededBy(voters).contains(sequencer.site());
+        return cluster.config().bothSitesVote()
+                && !voters.isEmpty()
+                && cluster.config()
+                        .siteWithAMajorityOf(voters)
+                        .filter(sequencer.site()::equals)
+                        .isEmpty();
     }
 
     static final class LostRelays {

@@ -283,6 +283,7 @@ class RulesTest {
         Scene scene = among(3);
         scene.raft.onTakeOver(new Position(1, 1));
         require(scene.raft.term() == 1, "it takes over without the leader's last entry");
+        require(!scene.raft.wasHandedTheLeadOf(2), "it would take a later election for the handover that failed");
         scene.raft.onTakeOver(FIRST);
         scene.raft.onTakeOver(FIRST);
         require(scene.raft.term() == 2 && scene.raft.wasHandedTheLeadOf(2), "it does not stand exactly once");
