@@ -25,6 +25,14 @@ groups:
         annotations:
           summary: "{{ $labels.node }} held records that are not in the venue's history. Clients may have heard of them"
           runbook: runbooks/lost-disks.md
+      - alert: LossFoundAfterAStart
+        expr: |
+          meridian_events_total{kind="loss_found"}
+            unless meridian_events_total == meridian_events_total offset 15m
+        labels: {severity: page}
+        annotations:
+          summary: "The sequencers started on old disks, and a replica or a backup has seen more. {{ $labels.node }} has closed the books"
+          runbook: runbooks/lost-disks.md
       - alert: NoWitnessMajority
         expr: count by (site) (meridian_uncertified == 1) >= count by (site) (meridian_uncertified) / 2
         for: 15s

@@ -3,7 +3,8 @@
  *
  * A log is its length. The venue trades at east, and may move to west by adding west's voters and then removing east's. East's relay,
  * a replica, the backup and west's relay each follow at their own pace. Then east's sequencers start on disks of any earlier moment,
- * and east's relay may have gone back too. Each of the other three may be out of reach. The properties:
+ * and east's relay may have gone back too. Each of the other three may be out of reach. The model ends with the election, and so leaves out
+ * what a leader does about a later word. The properties:
  *   1. East starts by itself only if nobody within reach has a record that its log lacks.
  *   2. East puts back its relay's records only if west could not have committed the last of them without east.
  *   3. East does start by itself after a mere power cut, whoever is out of reach.

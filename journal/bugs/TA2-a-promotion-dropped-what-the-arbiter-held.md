@@ -23,4 +23,4 @@ It now also asks the arbiter, and every sequencer that votes with it, and goes b
 
 ## Limits
 
-It takes streams, and not the ends of Raft logs. An entry that a survivor has fsynced, but had not yet heard to be committed, is given up, and `promote` says from which record on that may be so.
+Until [UL5](UL5-a-promotion-dropped-uncommitted-entries.md) was mended, it took streams, and not the ends of Raft logs. An entry that a survivor has fsynced, but had not yet heard to be committed, is given up, and `promote` says from which record on that may be so.

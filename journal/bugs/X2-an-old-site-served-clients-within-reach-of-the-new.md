@@ -1,6 +1,6 @@
 # X2: An old site served clients although it could reach the promoted one
 
-Status: partly fixed, by a third place. A venue that goes without one keeps the limit that is proved below, and `meridian status` warns of it.
+Status: fixed. Two sites alone now both vote ([1601](../1601-two-sites-both-vote.md)), and `DisasterTest.twoSitesAloneConfirmNothingWhileCutApartAndLoseNothingInAPromotion` shows it. The limits below are those of a venue that sets `accept_unbounded_loss`.
 
 Found by: the outsider's `promotion-2` ([471](../471-checking-cluster-version-4-from-outside.md)).
 

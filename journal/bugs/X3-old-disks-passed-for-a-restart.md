@@ -18,6 +18,8 @@ A relay says that it may have forgotten records if its directory is a copy, was 
 
 Snapshots of whole disks do not look like copies. For those, the members now also hear the replicas and the continuous backup, and give the standby's relays time to answer. They wait for an operator if any has seen more. See [932](../932-who-knows-better.md).
 
+A replica or a backup that comes within reach only after the election now closes the books. See [UL1](UL1-a-late-replica-was-not-heard.md).
+
 ## Test
 
 `SilentRelayTest.copiesWaitForAnOperatorIfItMayHaveForgottenToo`, `copiesGoOnByThemselvesIfItHasForgottenNothing`, and `evidence.pml` with `-DNO_DOUBT`. On real processes the scene above now waits, and goes on after `override`.

@@ -11,17 +11,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import meridian.platform.NodeRole;
+import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedDecoder;
+import meridian.stream.block.HistoryEnd;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
 import meridian.stream.log.TimelinesFile;
+import meridian.stream.net.SightingReporter;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -317,6 +322,44 @@ class TimelineTest {
         cluster.awaitAllReady();
         cluster.trade(1);
         cluster.awaitAllApplied();
+    }
+
+    @Test
+    void aSightingThatComesAfterAColdStartBeginsOneThatAdmitsTheLossOnce() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(100);
+            long founded = HexFormat.fromHexDigitsToLong(
+                    cluster.status(cluster.leader()).get("timeline").toString());
+            MEMBERS.forEach(cluster::crash);
+            LiveNode relay = cluster.startRelay("relay-1");
+            cluster.startAll(MEMBERS);
+            cluster.trade(100);
+            cluster.traders().forEach(Trader::keepSendingFew);
+
+            try (relay;
+                    LiveNode backup = cluster.cutOff("gateway-2", List.of());
+                    Network network = backup.newNetwork();
+                    SightingReporter reporter = new SightingReporter(
+                            backup.clock(),
+                            network,
+                            cluster.file().nodes(NodeRole.SEQUENCER),
+                            SightingReporter.BACKUP,
+                            () -> HistoryEnd.at(founded, 1_000_000))) {
+                cluster.await("the loss to be found", () -> {
+                    reporter.keepReporting(backup.clock().nanoTime());
+                    network.poll(0);
+                    return MEMBERS.stream()
+                            .anyMatch(member -> cluster.status(member)
+                                    .get("events")
+                                    .toString()
+                                    .contains("loss_found"));
+                });
+                cluster.awaitProgress();
+            }
+
+            assertThat(stopAndListCauses(cluster))
+                    .containsExactly(Founded, TimelineCause.ColdStart, TimelineCause.RecordsGivenUp);
+        }
     }
 
     static List<TimelineCause> stopAndListCauses(Cluster cluster) {

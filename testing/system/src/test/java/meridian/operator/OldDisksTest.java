@@ -86,6 +86,31 @@ class OldDisksTest extends BackupScene {
         awaitWords("a backup has seen records up to");
     }
 
+    @Test
+    void aReplicaThatStartsAfterTheElectionClosesTheBooks() throws IOException {
+        succeed("snapshot");
+        List<String> late = List.of(replica, "frontend-1");
+        late.forEach(name -> cluster.process(name).kill());
+        goBack();
+        cluster.cluster().awaitLeader(PATIENCE);
+
+        late.forEach(cluster::start);
+
+        Await.until(
+                "the loss to be found",
+                PATIENCE,
+                () -> Await.unless(
+                        status("sequencer-1").json().path("events").toString().contains("loss_found"), "it is not"));
+        cluster.cluster()
+                .awaitReady(
+                        cluster.config().nodes(),
+                        PATIENCE,
+                        () -> late.stream()
+                                .filter(name -> !cluster.process(name).isAlive())
+                                .forEach(cluster::start));
+        assertThat(refusal(cluster.directory(), "resume --all")).contains("confirm-access");
+    }
+
     private void goBack() throws IOException {
         KEEPERS.forEach(name -> cluster.process(name).stop());
         for (String name : KEEPERS) {

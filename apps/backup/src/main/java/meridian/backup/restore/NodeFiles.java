@@ -132,7 +132,7 @@ final class NodeFiles implements AutoCloseable {
 
     private void write(NodeConfig node, Restored restored, Staging staging) throws IOException {
         Path directory = node.directory();
-        // The venue goes on where its witnesses are. A standby's sequencers start empty.
+        // The venue goes on where its witnesses are. The other sequencers start without a log.
         NodeConfig witness = cluster.node(IntStream.of(restored.core().control().witnesses())
                         .findFirst()
                         .orElse(0))
@@ -144,6 +144,8 @@ final class NodeFiles implements AutoCloseable {
                     .toList();
             InitialFiles.write(directory, cluster, voters, restored.numbering());
             OriginalMark.markAsCopy(directory);
+        } else if (node.has(NodeRole.SEQUENCER) && !cluster.isArbiter(node)) {
+            InitialFiles.writeForAStandby(directory, restored.numbering());
         }
         if (votes || node.has(NodeRole.RELAY)) {
             copy(staging.streamDirectory(), directory);

@@ -15,7 +15,17 @@ import meridian.sequencer.rejoin.Position;
 /** The files of a voter that takes over a history which ended elsewhere, as after a migration. */
 public final class InitialFiles {
 
+    /** The session table of a sequencer that stands by. */
+    public static final String STANDBY_FILE = "standby-checkpoint";
+
     private InitialFiles() {}
+
+    /** The same for a sequencer that stands by, whose site can then be promoted without the other. */
+    public static void writeForAStandby(Path nodeDirectory, NumberingState state) throws IOException {
+        SharedDisk.replace(
+                nodeDirectory.resolve(STANDBY_FILE),
+                new Checkpoint(Position.NONE, Membership.UNKNOWN, state).encode(ClusterVersions.FIRST));
+    }
 
     /** Writes them into an empty directory, and returns the state as read back. Every voter must be given the same. */
     public static NumberingState write(

@@ -19,6 +19,7 @@ import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.numbering.TimelineStart;
 import meridian.sequencer.rejoin.Report;
 import meridian.sequencer.rejoin.Report.Flag;
+import meridian.stream.block.Timelines;
 
 /**
  * Decides, once in each term that this member leads, whether the timeline goes on or a new one begins. It goes on only if every
@@ -39,6 +40,7 @@ final class Continuity {
     private volatile boolean inTimeline;
     private long ledTerm = ReplicatedLog.NOT_LEADING;
     private long ledSinceNanos;
+
     private volatile TimelineStart start;
     private volatile long decidedTerm = ReplicatedLog.NOT_LEADING;
 
@@ -130,8 +132,22 @@ final class Continuity {
                     ? TimelineCause.RecordsGivenUp
                     : restored ? TimelineCause.Restored : TimelineCause.ColdStart;
             start = goesOn ? null : new TimelineStart(random.nextLong(1, Long.MAX_VALUE), clusterId, cause, witnesses);
+
             decidedTerm = own.term();
         }
+    }
+
+    /** Whether this leader has no timeline left to begin. It is false throughout the term that begins a promotion's, which hides no loss. */
+    boolean hasBegunAll(long term, Timelines applied) {
+        TimelineStart decided = start;
+        return hasDecided(term) && (decided == null || decided.timelineId() == applied.currentId());
+    }
+
+    /** For a leader that {@link #hasBegunAll}. The timeline ends, so that the next can say that records were lost. */
+    void onLossFound() {
+
+        start = new TimelineStart(
+                random.nextLong(1, Long.MAX_VALUE), clusterId, TimelineCause.RecordsGivenUp, witnesses);
     }
 
     boolean hasDecided(long term) {

@@ -11,7 +11,7 @@ public interface ReplicatedLog {
     /** The term in which this member leads and takes entries, or {@link #NOT_LEADING}. */
     long leadingTerm();
 
-    /** The timeline that this leader has to begin before any input of its term, or null if the last one goes on. */
+    /** The timeline that this leader has to begin before any more input, or null if the last one goes on. */
     TimelineStart timelineToBegin();
 
     /** Copies the entry and returns its index, or {@link #REFUSED}, as it is in any other term. */

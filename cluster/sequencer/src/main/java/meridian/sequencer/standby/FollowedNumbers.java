@@ -13,6 +13,7 @@ import meridian.platform.Node;
 import meridian.platform.disk.SharedDisk;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.Checkpoint;
+import meridian.sequencer.apply.InitialFiles;
 import meridian.sequencer.apply.PutBack;
 import meridian.sequencer.apply.RelayChoice;
 import meridian.sequencer.numbering.NumberingState;
@@ -26,7 +27,7 @@ import org.agrona.IoUtil;
  * the blocks of its own site's relays. Every method but {@link #isFollowing} blocks.
  */
 final class FollowedNumbers {
-    static final String FILE = "standby-checkpoint";
+    static final String FILE = InitialFiles.STANDBY_FILE;
 
     /** What is saved is this old, so that the relays' disks have every record up to it even after a power cut. */
     private static final long SAVED_AGE_NANOS = TimeUnit.MINUTES.toNanos(1);

@@ -258,11 +258,15 @@ public final class StreamLog implements AutoCloseable {
 
     /** Empty if there is none, or it is damaged. May read the disk. */
     public Optional<Block> lastBlock() {
-        Block last = new Block();
+        return blockAt(lastSequence());
+    }
+
+    /** Empty if the log does not hold that record, or it is damaged. May read the disk. */
+    public Optional<Block> blockAt(long sequence) {
+        Block block = new Block();
         try (SegmentReader reader = new SegmentReader(directory)) {
-            boolean found =
-                    ring.read(lastSequence(), last) || reader.read(lastSequence(), last) == SegmentReader.Result.FOUND;
-            return found ? Optional.of(last) : Optional.empty();
+            boolean found = ring.read(sequence, block) || reader.read(sequence, block) == SegmentReader.Result.FOUND;
+            return found ? Optional.of(block) : Optional.empty();
         }
     }
 
