@@ -70,12 +70,12 @@ tests:
     interval: 1m
     input_series:
       - *leader
-      - {series: 'meridian_events_total{node="a",kind="loss_found"}', values: _x4 1x5}
+      - {series: 'meridian_events_total{node="a"}', values: _x4 1x5}
     promql_expr_test:
       - eval_time: 6m
         expr: *firing
         exp_samples:
-          - {labels: '{alertname="LossFoundAfterAStart",node="a",kind="loss_found"}', value: 1}
+          - {labels: '{alertname="LossFoundAfterAStart",node="a"}', value: 1}
 
   - name: a witness is fenced and stays away, one replica is cut off, and then all output stops
     interval: 1m

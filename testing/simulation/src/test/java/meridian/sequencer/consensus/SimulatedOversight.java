@@ -115,6 +115,7 @@ public final class SimulatedOversight {
         raft.watchDisk(server, nowNanos);
         time.review(survey.since(openedNanos), server.membership().voters(), raft.stampAtOpening(), server.leads());
         Report own = report(peers.roll().lives());
+        leadership.onOwnReport(own);
         if (server.leads() && server.term() == own.term() && !continuity.hasDecided(own.term())) {
             continuity.decide(own, survey::reportsSince, leadership.inTouch(), false, nowNanos);
         }
