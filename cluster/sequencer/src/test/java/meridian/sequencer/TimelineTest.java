@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import meridian.platform.NodeRole;
+import meridian.platform.disk.OriginalMark;
 import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
@@ -294,6 +295,35 @@ class TimelineTest {
             assertThatThrownBy(() -> putBack(cluster, "relay-1,relay-2")).hasMessageContaining("relay-1 answers");
             assertThat(putBack(cluster, "relay-2"))
                     .isEqualTo(Map.of("sequence", relay.admin().sequence()));
+        }
+    }
+
+    @Test
+    void aPutBackFromARelayThatMayHaveForgottenAdmitsALoss() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            try (LiveNode relay = cluster.startRelay("relay-1")) {
+                cluster.trade(100);
+                Path copy = cluster.copyDisk("sequencer-1");
+                cluster.trade(100);
+                cluster.awaitAllApplied();
+                cluster.crash("sequencer-3");
+                cluster.trade(1_000);
+                cluster.awaitRelay(relay);
+                List.of("sequencer-1", "sequencer-2").forEach(cluster::crash);
+                cluster.restoreDisk("sequencer-1", copy);
+                cluster.wipe("sequencer-2");
+            }
+            OriginalMark.markAsCopy(cluster.directory("relay-1"));
+
+            try (LiveNode relay = cluster.startRelay("relay-1")) {
+                cluster.startAll(MEMBERS);
+                cluster.await(
+                        "it to ask", () -> cluster.whyNotReady("sequencer-3").contains("put-back"));
+                cluster.post("sequencer-3", "/admin/put-back", Map.of("reason", "disks lost"));
+                cluster.awaitRelay(relay);
+
+                assertThat(stopAndListCauses(cluster)).containsExactly(Founded, TimelineCause.RecordsGivenUp);
+            }
         }
     }
 

@@ -123,6 +123,9 @@ public final class Planner {
         NodeStatus best = members.stream().max(BY_LOG).orElseThrow();
         Evidence own = evidenceOf(best);
         boolean needsARelay = !own.relay().isEmpty();
+        if (needsARelay) {
+            requireThatItFollowsALog(own.relay(), all);
+        }
         long last = needsARelay ? own.relaySequence() : own.logSequence();
         List<Map.Entry<String, Long>> damaged = own.behindDamage().entrySet().stream()
                 .filter(relay -> relay.getValue() > last)
@@ -138,8 +141,26 @@ public final class Planner {
                 seen(seen)));
     }
 
+    /** The sequencers need the session table from which the relay's records go on. */
+    private void requireThatItFollowsALog(String relay, List<Evidence> logs) {
+        long oldest = nodes.stream()
+                .filter(node -> node.name().equals(relay))
+                .mapToLong(node -> node.number("stream_oldest"))
+                .sum();
+        long logged = logs.stream().mapToLong(Evidence::logSequence).max().orElseThrow();
+        if (oldest > logged + 1) {
+            throw new OperatorException(
+                    "the records of " + relay + " cannot be put back, because they begin at " + oldest
+                            + " and the sequencers' logs end at " + logged
+                            + ". Restart no relay or replica, and follow 'The relays begin after the logs end' in docs/runbooks/lost-disks.md");
+        }
+    }
+
+    /** A history writes only what has been certified. */
     private long seen(long atLeast) {
-        return nodes.stream().map(node -> node.number("certified")).reduce(atLeast, Math::max);
+        return nodes.stream()
+                .map(node -> node.node().has(NodeRole.HISTORY) ? node.sequence() : node.number("certified"))
+                .reduce(atLeast, Math::max);
     }
 
     private List<String> silent(List<String> unheardByTheSequencers) {

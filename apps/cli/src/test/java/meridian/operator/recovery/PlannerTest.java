@@ -148,6 +148,24 @@ class PlannerTest {
         assertThat(plan.silent()).contains("arbiter").doesNotContain("east-relay-1");
     }
 
+    @Test
+    void whatOnlyTheHistoryHasSeenIsNamedAsLost() {
+        sequencer("sequencer-1", log(4, 80, 800));
+        answer("history-1").put("sequence", 840);
+
+        assertThat(plan(layout.nodes(NodeRole.HISTORY, 1).build()).orElseThrow().seenSequence())
+                .isEqualTo(840);
+    }
+
+    @Test
+    void recordsThatFollowNoLogAreNotPromised() {
+        sequencer("sequencer-1", new Evidence(0, -1, 0, "relay-2", 850, 0, Map.of(), ""));
+        answer("relay-2").put("stream_oldest", 500);
+
+        assertThatThrownBy(() -> plan(layout.build()))
+                .hasMessageContaining("cannot be put back, because they begin at 500");
+    }
+
     private ObjectNode ofSeven(String name) {
         ObjectNode status = sequencer(name, log(4, 80, 800)).put("voters", 7);
         status.putArray("members").add("east-sequencer-1").add(name);

@@ -212,6 +212,11 @@ public final class Overrides {
                 throw new IOException("its log has changed meanwhile");
             }
             relays.lost().add(lostRelays, rebuilt.state().timelines());
+            // The logs have lost records, so only relays that hold all they ever passed on can show that these are all
+            // of them.
+            if (finding.anyForgetful() || !lostRelays.isEmpty()) {
+                continuity.onOverride();
+            }
             puttingBack = rebuilt;
             applier.carryOnFrom(rebuilt);
         }

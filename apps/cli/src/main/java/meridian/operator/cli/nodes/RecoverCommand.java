@@ -123,7 +123,7 @@ public final class RecoverCommand extends ClusterCommand {
         out().printf("%nThe sequencers have a leader, and every record up to %d stands.%n", chosen.lastSequence());
         String holds = gaveUp
                 ? "The books take only cancels. Follow"
-                : "If the sequencers ran on copies of their directories, the books take only cancels, as 'meridian book' shows. Then follow";
+                : "If the sequencers ran on copies of their directories or a relay may have lost records, the books take only cancels, as 'meridian book' shows. Then follow";
         out().println(holds + " 'Opening the books after a loss' in docs/runbooks/lost-disks.md.");
     }
 
