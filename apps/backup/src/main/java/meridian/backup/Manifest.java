@@ -6,9 +6,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -58,13 +56,8 @@ public record Manifest(
     }
 
     /** The cluster that wrote this. Its paths mean nothing here. */
-    public ClusterConfig cluster() throws IOException {
-        Path file = Files.createTempFile("meridian", ".toml");
-        try {
-            return ClusterFile.read(Files.writeString(file, clusterFile));
-        } finally {
-            Files.delete(file);
-        }
+    public ClusterConfig cluster() {
+        return ClusterFile.readStored(clusterFile);
     }
 
     /** As {@link Contents} has it. */

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import meridian.platform.Setting;
 import meridian.platform.node.LiveNode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,23 @@ class RejoinTest {
             assertThat(cluster.leaders()).isEmpty();
             cluster.start("sequencer-3");
 
+            cluster.trade(500);
+            cluster.stopAndCheckStreams();
+        }
+    }
+
+    @Test
+    void oneThatStoodUnheardAndThenRebootedRejoins() throws Exception {
+        try (Cluster cluster = new Cluster(directory, 3, 3, Map.of(Setting.ELECTION_TIMEOUT_MS, 2_000L))) {
+            cluster.trade(500);
+            String follower = cluster.followers().get(0);
+            long laterTerm = cluster.gauge(cluster.leader(), "term") + 50;
+            cluster.crash(follower);
+            Files.writeString(oldest(cluster.directory(follower), "raft-meta$"), "term=" + laterTerm + "\nvotedFor=\n");
+
+            cluster.start(follower);
+
+            cluster.awaitAllReady();
             cluster.trade(500);
             cluster.stopAndCheckStreams();
         }

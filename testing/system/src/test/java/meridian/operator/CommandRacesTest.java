@@ -20,6 +20,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class CommandRacesTest {
@@ -90,12 +92,14 @@ class CommandRacesTest {
         assertThat(maintenance.lastSwitch()).isEqualTo(50);
     }
 
-    @Test
-    void theSnapshotOfARollWaitsForAHistoryThatIsBehind() throws IOException {
+    /** A history is not ready once it is over 10 s behind. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theSnapshotOfARollWaitsForAHistoryThatIsBehind(boolean isReady) throws IOException {
         AtomicInteger history = new AtomicInteger(50);
         nodes.add("east-sequencer-1", asked -> Map.of("leader", 1, "sequence", 59));
         nodes.add("east-matching-1", asked -> Map.of("ready", true, "sequence", 59, "certified", 59));
-        nodes.add("east-history-1", asked -> Map.of("ready", true, "sequence", history.incrementAndGet()));
+        nodes.add("east-history-1", asked -> Map.of("ready", isReady, "sequence", history.incrementAndGet()));
         nodes.add("east-risk-1", asked -> Map.of("ready", true, "last_switch", 55, "snapshot", 60));
 
         assertThat(sites.succeed(EAST, "snapshot --await-history")).contains("at sequence 60");

@@ -37,7 +37,8 @@ final class S3Clients {
                 .overrideConfiguration(settings ->
                         settings.defaultProfileFile(ProfileFile.aggregator().build()))
                 .httpClientBuilder(Apache5HttpClient.builder().socketTimeout(SILENCE))
-                // Many stores lack the SDK's trailing checksums, and every object has its own.
+                // Many stores lack the SDK's trailing checksums, and every object has its own. A bucket with Object
+                // Lock demands one, so uploads carry an MD5.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
         value(environment, "AWS_ENDPOINT_URL")

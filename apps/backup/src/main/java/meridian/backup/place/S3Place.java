@@ -18,6 +18,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.utils.Md5Utils;
 
 /** A prefix in a bucket of an S3-compatible store. */
 final class S3Place implements Place {
@@ -85,7 +86,10 @@ final class S3Place implements Place {
     @Override
     public void write(String name, byte[] bytes) throws IOException {
         call(() -> client.putObject(
-                request -> request.bucket(bucket).key(prefix + name).overrideConfiguration(deadlineFor(bytes)),
+                request -> request.bucket(bucket)
+                        .key(prefix + name)
+                        .contentMD5(Md5Utils.md5AsBase64(bytes))
+                        .overrideConfiguration(deadlineFor(bytes)),
                 RequestBody.fromBytes(bytes)));
     }
 
@@ -99,6 +103,25 @@ final class S3Place implements Place {
         String upload = call(() -> client.createMultipartUpload(
                         request -> request.bucket(bucket).key(key)))
                 .uploadId();
+        try {
+            uploadInParts(key, upload, file);
+        } catch (IOException failure) {
+            abort(key, upload, failure);
+            throw failure;
+        }
+    }
+
+    /** The parts of an upload that is left open are billed, and no listing shows them. */
+    private void abort(String key, String upload, IOException failure) {
+        try {
+            call(() -> client.abortMultipartUpload(
+                    request -> request.bucket(bucket).key(key).uploadId(upload)));
+        } catch (IOException alsoFailed) {
+            failure.addSuppressed(alsoFailed);
+        }
+    }
+
+    private void uploadInParts(String key, String upload, Path file) throws IOException {
         List<CompletedPart> parts = new ArrayList<>();
         try (InputStream in = Files.newInputStream(file)) {
             for (long left = Files.size(file); left > 0; left -= UPLOAD_PART_BYTES) {
@@ -115,6 +138,7 @@ final class S3Place implements Place {
                                 .key(key)
                                 .uploadId(upload)
                                 .partNumber(number)
+                                .contentMD5(Md5Utils.md5AsBase64(bytes))
                                 .overrideConfiguration(deadlineFor(bytes)),
                         RequestBody.fromBytes(bytes)))
                 .eTag();

@@ -37,4 +37,24 @@ class LocalCopyTest {
         assertThat(ClusterFile.read(file).nodes())
                 .hasSameSizeAs(manifest.cluster().nodes());
     }
+
+    @Test
+    void pathsThatThisReleaseRefusesKeepNoBackupFromBeingRestored(@TempDir Path directory) throws IOException {
+        Manifest manifest = new Manifest(Manifest.FORMAT, 1, List.of(), 0, 0, 0, 0, 0, 0, """
+                name = "old"
+                operator_credential = "00"
+                keys = "~/keys"
+
+                [[node]]
+                id = 1
+                name = "sequencer-1"
+                roles = ["sequencer"]
+                host = "10.0.0.1"
+                port = 7400
+                directory = "~/sequencer-1"
+                """);
+
+        assertThat(LocalCopy.of(manifest, directory).nodes().get(0).directory())
+                .isEqualTo(directory.resolve("sequencer-1"));
+    }
 }

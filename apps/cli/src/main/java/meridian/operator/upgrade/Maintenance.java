@@ -214,7 +214,6 @@ public record Maintenance(Cluster cluster, Duration patience, Consumer<String> p
     /** The last record that changed the rules or the cluster version, or 0. */
     public long lastSwitch() {
         return cluster.statuses(cluster.venuesSite().nodes(NodeRole.SNAPSHOTTER)).stream()
-                .filter(NodeStatus::ready)
                 .mapToLong(status -> Math.max(status.number("last_switch"), status.number("cluster_version_changed")))
                 .max()
                 .orElse(0);
@@ -225,8 +224,9 @@ public record Maintenance(Cluster cluster, Duration patience, Consumer<String> p
         await(
                 "the history to reach " + sequence,
                 () -> cluster.statuses(cluster.config().nodes(NodeRole.HISTORY)).stream()
-                        .filter(history -> history.ready() && history.sequence() < sequence)
-                        .map(history -> history.name() + " is at " + history.sequence())
+                        .filter(history -> history.answered() && history.sequence() < sequence)
+                        .map(history ->
+                                history.name() + " is at " + history.sequence() + NodeStatus.troubles(List.of(history)))
                         .findFirst());
     }
 

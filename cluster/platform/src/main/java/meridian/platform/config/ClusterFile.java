@@ -1,6 +1,7 @@
 package meridian.platform.config;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,13 +35,31 @@ public final class ClusterFile {
     /** @throws ConfigException if the file is missing or wrong */
     public static ClusterConfig read(Path file) {
         TomlTable top = TomlTable.read(file, "the cluster file");
+        ClusterConfig cluster = configOf(top, file);
+        SiteRules.check(top, cluster);
+        return cluster;
+    }
+
+    /**
+     * For a file that some release has accepted and stored, as in a backup, where nobody could correct it. Its paths meant something only
+     * on its own machines, so they are replaced, and its layout is not judged again.
+     */
+    public static ClusterConfig readStored(String toml) {
+        Path name = Path.of("the stored cluster file");
+        ObjectNode content = (ObjectNode) TomlTable.parse(name, toml);
+        content.remove("keys");
+        content.path("node").forEach(node -> ((ObjectNode) node).set("directory", node.path("name")));
+        return configOf(new TomlTable(name.toString(), content), name);
+    }
+
+    private static ClusterConfig configOf(TomlTable top, Path file) {
         top.allowOnly(List.of("name", ClusterId.KEY, "operator_credential", "keys", "settings", "node"));
         String credential = top.text("operator_credential", "<hex>");
         if (!credential.matches("(\\p{XDigit}{2})*")) {
             throw top.refusal("operator_credential", "is not hex; 'meridian credential' makes one");
         }
         Path base = file.toAbsolutePath().getParent();
-        ClusterConfig cluster = new ClusterConfig(
+        return new ClusterConfig(
                 top.text("name", "production"),
                 credential,
                 readNodes(top, base),
@@ -50,8 +69,6 @@ public final class ClusterFile {
                                 new Keys(base.resolve(top.path("keys", "keys")).normalize()))
                         : Optional.empty(),
                 readId(top));
-        SiteRules.check(top, cluster);
-        return cluster;
     }
 
     private static long readId(TomlTable top) {

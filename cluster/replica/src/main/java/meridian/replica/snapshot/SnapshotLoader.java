@@ -64,11 +64,18 @@ public final class SnapshotLoader {
     /** Gives nothing if no snapshot after that number can be had and verified. */
     public CompletableFuture<Optional<SavedState>> loadAfter(long sequence, OutputHandler outputs) {
         return sources.surveyForTheNewest()
-                .thenCompose(survey -> firstGood(
-                        copiesIn(survey).stream()
-                                .filter(copy -> copy.sequence() > sequence)
-                                .iterator(),
-                        outputs));
+                .thenCompose(survey -> firstGoodAfter(sequence, copiesIn(survey), outputs))
+                // A standby that was away has not saved the snapshot that follows a rollback.
+                .thenCompose(found -> found.isPresent() || !node.standsBy()
+                        ? CompletableFuture.completedFuture(found)
+                        : sources.surveyBothSites()
+                                .thenCompose(all -> firstGoodAfter(sequence, all.copies(), outputs)));
+    }
+
+    private CompletableFuture<Optional<SavedState>> firstGoodAfter(
+            long sequence, List<Copy> copies, OutputHandler outputs) {
+        return firstGood(
+                copies.stream().filter(copy -> copy.sequence() > sequence).iterator(), outputs);
     }
 
     /** Whether a snapshotter did not answer the last search, so that there may be a later snapshot than it found. */

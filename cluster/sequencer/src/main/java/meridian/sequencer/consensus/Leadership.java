@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -239,6 +240,11 @@ public final class Leadership implements ReplicatedLog {
             slowDiskScore = 0;
             lacksLeaseAlone = false;
         }
+        OptionalLong laterTerm = laterTermOfOneThatWaits(server);
+        if (laterTerm.isPresent()) {
+            server.standAfter(laterTerm.getAsLong());
+            return;
+        }
         int majority = server.membership().voters().size() / 2 + 1;
         boolean holdingUp = server.flushedIndex() == flushedIndex && server.followersAheadOfDisk() >= majority;
         flushedIndex = server.flushedIndex();
@@ -278,6 +284,22 @@ public final class Leadership implements ReplicatedLog {
                             Comparator.comparingLong(Report::reach).thenComparing(FITNESS));
             stepAside(reason.get(), server, successor);
         }
+    }
+
+    /**
+     * A sequencer that stood just as it was cut off, and has since rebooted, can be vouched for only by a leader of at least its own term.
+     * Until then it answers no append, so only its report shows that term.
+     */
+    private OptionalLong laterTermOfOneThatWaits(RaftServer server) {
+        long term = server.term();
+        return inTouch().stream()
+                .filter(peer -> !peer.is(Flag.SURVEYED)
+                        && peer.term() > term
+                        && !server.last().isBefore(peer.last()))
+                .filter(peer -> server.membership().contains(peer.id()))
+                .mapToLong(Report::term)
+                .filter(later -> later / Node.TERMS_PER_PROMOTION == term / Node.TERMS_PER_PROMOTION)
+                .max();
     }
 
     private void reviewLease(List<Report> leased, long nowNanos) {

@@ -228,6 +228,14 @@ public final class RaftServer {
         return raft.wasHandedTheLeadOf(term);
     }
 
+    /** Steps down, and stands again. For the consensus thread. */
+    public void standAfter(long laterTerm) {
+        step(engine -> {
+            engine.onLaterTerm(laterTerm);
+            engine.stand(laterTerm);
+        });
+    }
+
     /** How many followers have on disk what this leader has not. */
     public int followersAheadOfDisk() {
         return raft.followersAheadOfDisk();

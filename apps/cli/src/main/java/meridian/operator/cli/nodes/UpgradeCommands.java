@@ -131,6 +131,13 @@ public final class UpgradeCommands {
             out().printf("There is a certified snapshot at sequence %d.%n", sequence);
             if (awaitsHistory && maintenance.lastSwitch() > 0) {
                 maintenance.awaitHistoryThrough(sequence);
+                Cluster cluster = target.cluster();
+                cluster.statuses(cluster.config().nodes(NodeRole.HISTORY)).stream()
+                        .filter(history -> !history.answered())
+                        .forEach(
+                                history -> err().println(
+                                                "Warning: " + history.name()
+                                                        + " does not answer, so it may not have passed the switch. Let it catch up on the release that it ran."));
             }
             return 0;
         }

@@ -167,6 +167,13 @@ public final class Raft {
         return !awaitsAnother && election.beginEarly();
     }
 
+    /** For a later term that a member has reported, although it answers no append. Any leader of an earlier one steps down. */
+    public void onLaterTerm(long term) {
+        if (term > state.term()) {
+            state.follow(term, NOBODY);
+        }
+    }
+
     /** Returns whether a handover has begun. It abandons a change of members that is not yet in the log. */
     public boolean handOver(int successor) {
         return leads() && leader.handOver(successor);
