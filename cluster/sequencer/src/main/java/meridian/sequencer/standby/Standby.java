@@ -57,7 +57,10 @@ public final class Standby {
     private boolean keptALog;
     private volatile boolean catchingUp;
     private volatile boolean hearsLeader;
+
+    /** One that {@code max_loss_ms} has stopped does not count. */
     private volatile Optional<NodeConfig> leaderHeard = Optional.empty();
+
     private volatile long leaderHeardNanos;
     private volatile boolean standsBy;
     private volatile boolean outranksLeader;
@@ -152,7 +155,8 @@ public final class Standby {
         Optional<Report> leader =
                 heard.stream().filter(report -> report.is(Flag.LEADS)).max(Comparator.comparingLong(Report::term));
         raft.fence().review(nowNanos);
-        leaderHeard = leader.flatMap(report -> node.cluster().node(report.id()));
+        leaderHeard = leader.filter(report -> !report.is(Flag.WITHOUT_LEASE))
+                .flatMap(report -> node.cluster().node(report.id()));
         hearsLeader = leader.filter(
                         report -> !isHeld() || node.site().node(report.id()).isEmpty())
                 .isPresent();
