@@ -70,7 +70,7 @@ tests:
     interval: 1m
     input_series:
       - *leader
-      - {series: 'meridian_events_total{node="a"}', values: _x4 1x5}
+      - {series: 'meridian_events_total{node="a",kind="loss_found"}', values: _x4 1x5}
     promql_expr_test:
       - eval_time: 6m
         expr: *firing

@@ -93,15 +93,16 @@ final class Cores {
                         unknown.getMessage() + "; looking for a snapshot from after a rollback");
         giveUpCore(
                 ReplicaState.LOADING,
-                stopped -> whenDone(parts.loader.loadAfter(stopped.applied(), parts.output), (later, failure) -> {
-                    if (failure == null && later.isPresent()) {
-                        followFrom(later.get());
-                    } else if (failure == null && mayLookAgain) {
-                        wantsCore = true;
-                    } else {
-                        haltUnlessASnapshotMayCome(unknown.getMessage());
-                    }
-                }));
+                stopped ->
+                        whenDone(parts.loader.loadPastARollback(stopped.applied(), parts.output), (later, failure) -> {
+                            if (failure == null && later.isPresent()) {
+                                followFrom(later.get());
+                            } else if (failure == null && mayLookAgain) {
+                                wantsCore = true;
+                            } else {
+                                haltUnlessASnapshotMayCome(unknown.getMessage());
+                            }
+                        }));
     }
 
     private boolean mayAwaitASnapshot(long nowNanos) {

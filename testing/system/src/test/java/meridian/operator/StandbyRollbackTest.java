@@ -13,12 +13,14 @@ import meridian.operator.local.LocalCluster;
 import meridian.platform.NodeConfig;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(600)
 class StandbyRollbackTest {
     @Test
-    void aStandbyThatMissedARollbackStartsFromTheMainSitesSnapshot(@TempDir Path directory) throws IOException {
+    void aStandbyThatMissedARollbackStartsFromTheMainSitesSnapshot(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
         try (TwoSites sites = TwoSites.small(directory)) {
             LocalCluster west = sites.at(WEST);
             List<NodeConfig> replicas = west.config().site(WEST).replicas();

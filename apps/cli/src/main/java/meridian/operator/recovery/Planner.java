@@ -24,8 +24,7 @@ public final class Planner {
 
     private static final ObjectMapper JSON = new ObjectMapper();
 
-    private static final Comparator<NodeStatus> BY_LOG = Comparator.<NodeStatus>comparingLong(
-                    member -> member.number("voter"))
+    private static final Comparator<NodeStatus> BY_LOG = Comparator.comparing(Planner::isVoter)
             .thenComparingLong(member -> evidenceOf(member).term())
             .thenComparingLong(member -> evidenceOf(member).index())
             .thenComparingLong(member -> -member.node().id());
@@ -65,7 +64,7 @@ public final class Planner {
         boolean membersCanGoOn = best.isPresent()
                 && needed.isEmpty()
                 && 2L * members.size() > best.get().number("voters")
-                && best.get().number("voter") == 1;
+                && isVoter(best.get());
         List<String> promotable = cluster.sites().stream()
                 .filter(site -> couldBePromoted(site, heard, members))
                 .toList();
@@ -80,6 +79,11 @@ public final class Planner {
         return plan;
     }
 
+    /** The log of one that was removed ends with the entry that has it vote for the last time, but no longer among the members. */
+    private static boolean isVoter(NodeStatus sequencer) {
+        return sequencer.texts("members").contains(sequencer.name());
+    }
+
     /** Most of its sequencers answer, and they are not the only voters. */
     private boolean couldBePromoted(String site, List<NodeStatus> heard, List<NodeStatus> members) {
         ClusterConfig there = cluster.site(site);
@@ -90,7 +94,7 @@ public final class Planner {
                 && members.stream()
                         .filter(isThere)
                         .max(BY_LOG)
-                        .map(best -> best.number("voter") == 0
+                        .map(best -> !isVoter(best)
                                 || best.texts("members").stream()
                                         .anyMatch(name -> there.node(name).isEmpty()))
                         .orElse(true);

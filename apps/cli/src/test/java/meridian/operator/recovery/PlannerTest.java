@@ -166,6 +166,16 @@ class PlannerTest {
                 .hasMessageContaining("cannot be put back, because they begin at 500");
     }
 
+    @Test
+    void oneThatWasRemovedIsNotGivenTheRecordsThoughItsLogIsTheBest() {
+        sequencer("sequencer-1", new Evidence(4, 90, 900, "relay-1", 950, 0, Map.of(), ""))
+                .putArray("members")
+                .add("sequencer-2");
+        sequencer("sequencer-2", new Evidence(4, 80, 800, "relay-1", 950, 0, Map.of(), ""));
+
+        assertThat(plan(layout.build()).orElseThrow().actor()).isEqualTo("sequencer-2");
+    }
+
     private ObjectNode ofSeven(String name) {
         ObjectNode status = sequencer(name, log(4, 80, 800)).put("voters", 7);
         status.putArray("members").add("east-sequencer-1").add(name);
@@ -186,6 +196,7 @@ class PlannerTest {
 
     private ObjectNode sequencer(String name, Evidence evidence) {
         ObjectNode status = answer(name).put("voter", 1).put("voters", 3);
+        status.putArray("members").add(name);
         status.set("recovery", JSON.valueToTree(evidence));
         status.putArray("not_ready").add(WAITS);
         return status;

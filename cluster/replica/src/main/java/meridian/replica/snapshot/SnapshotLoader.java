@@ -63,9 +63,15 @@ public final class SnapshotLoader {
 
     /** Gives nothing if no snapshot after that number can be had and verified. */
     public CompletableFuture<Optional<SavedState>> loadAfter(long sequence, OutputHandler outputs) {
-        return sources.surveyForTheNewest()
-                .thenCompose(survey -> firstGoodAfter(sequence, copiesIn(survey), outputs))
-                // A standby that was away has not saved the snapshot that follows a rollback.
+        return sources.surveyForTheNewest().thenCompose(survey -> firstGoodAfter(sequence, copiesIn(survey), outputs));
+    }
+
+    /** The same for a binary that cannot go on from that number. A standby that was away has not saved the snapshot that follows a rollback. */
+    public CompletableFuture<Optional<SavedState>> loadPastARollback(long sequence, OutputHandler outputs) {
+        return loadAfter(sequence, outputs)
+                .exceptionallyCompose(unknownRules -> node.standsBy()
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : CompletableFuture.failedFuture(unknownRules))
                 .thenCompose(found -> found.isPresent() || !node.standsBy()
                         ? CompletableFuture.completedFuture(found)
                         : sources.surveyBothSites()
@@ -121,7 +127,7 @@ public final class SnapshotLoader {
                 .thenCompose(found -> found.isPresent() || oldestRecord <= 1
                         ? CompletableFuture.completedFuture(found)
                         : earliest(outputs, oldestRecord))
-                .exceptionallyCompose(unknownRules -> loadAfter(end, outputs)
+                .exceptionallyCompose(unknownRules -> loadPastARollback(end, outputs)
                         .thenCompose(later -> later.isPresent()
                                 ? CompletableFuture.completedFuture(later)
                                 : CompletableFuture.failedFuture(unknownRules)));
