@@ -46,6 +46,8 @@ public final class SnapshotLoader {
                 .thenCompose(copies -> node.config().has(NodeRole.SNAPSHOTTER)
                         ? whereAnArchiveEnds(copies, outputs, oldestRecord, latestStart)
                         : firstUsable(copies, outputs, oldestRecord, latestStart))
+                .exceptionallyCompose(
+                        unknownRules -> orFail(atTheMainSiteAfter(oldestRecord - 1, outputs), unknownRules))
                 .thenCompose(found -> found.isPresent() || oldestRecord <= 1
                         ? CompletableFuture.completedFuture(found)
                         : sources.surveyForAStart(oldestRecord)
@@ -69,13 +71,23 @@ public final class SnapshotLoader {
     /** The same for a binary that cannot go on from that number. A standby that was away has not saved the snapshot that follows a rollback. */
     public CompletableFuture<Optional<SavedState>> loadPastARollback(long sequence, OutputHandler outputs) {
         return loadAfter(sequence, outputs)
-                .exceptionallyCompose(unknownRules -> node.standsBy()
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : CompletableFuture.failedFuture(unknownRules))
-                .thenCompose(found -> found.isPresent() || !node.standsBy()
+                .thenCompose(found -> found.isPresent()
                         ? CompletableFuture.completedFuture(found)
-                        : sources.surveyBothSites()
-                                .thenCompose(all -> firstGoodAfter(sequence, all.copies(), outputs)));
+                        : atTheMainSiteAfter(sequence, outputs))
+                .exceptionallyCompose(unknownRules -> orFail(atTheMainSiteAfter(sequence, outputs), unknownRules));
+    }
+
+    private CompletableFuture<Optional<SavedState>> atTheMainSiteAfter(long sequence, OutputHandler outputs) {
+        return node.standsBy()
+                ? sources.surveyBothSites().thenCompose(all -> firstGoodAfter(sequence, all.copies(), outputs))
+                : CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    private static CompletableFuture<Optional<SavedState>> orFail(
+            CompletableFuture<Optional<SavedState>> search, Throwable unknownRules) {
+        return search.thenCompose(found -> found.isPresent()
+                ? CompletableFuture.completedFuture(found)
+                : CompletableFuture.failedFuture(unknownRules));
     }
 
     private CompletableFuture<Optional<SavedState>> firstGoodAfter(
@@ -127,10 +139,7 @@ public final class SnapshotLoader {
                 .thenCompose(found -> found.isPresent() || oldestRecord <= 1
                         ? CompletableFuture.completedFuture(found)
                         : earliest(outputs, oldestRecord))
-                .exceptionallyCompose(unknownRules -> loadPastARollback(end, outputs)
-                        .thenCompose(later -> later.isPresent()
-                                ? CompletableFuture.completedFuture(later)
-                                : CompletableFuture.failedFuture(unknownRules)));
+                .exceptionallyCompose(unknownRules -> orFail(loadPastARollback(end, outputs), unknownRules));
     }
 
     private CompletableFuture<Optional<SavedState>> earliest(OutputHandler outputs, long oldestRecord) {
