@@ -19,6 +19,6 @@ If one site has more sequencers in the file, only as many as the other's vote.
 
 Every order waits for a round trip to the other site, and the loss of either site or of the link stops trading until an operator promotes one.
 
-COST
+The wait has not been timed yet. `testing/standby/cost` does that.
 
 While an operator replaces one member with another, one site has a majority for the length of a step. After a promotion the venue is stored at one site until the other returns.
