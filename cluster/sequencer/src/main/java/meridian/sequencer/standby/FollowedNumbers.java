@@ -13,6 +13,7 @@ import meridian.platform.Node;
 import meridian.platform.disk.SharedDisk;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.Checkpoint;
+import meridian.sequencer.apply.InitialFiles;
 import meridian.sequencer.apply.PutBack;
 import meridian.sequencer.apply.RelayChoice;
 import meridian.sequencer.numbering.NumberingState;
@@ -26,7 +27,7 @@ import org.agrona.IoUtil;
  * the blocks of its own site's relays. Every method but {@link #isFollowing} blocks.
  */
 final class FollowedNumbers {
-    static final String FILE = "standby-checkpoint";
+    static final String FILE = InitialFiles.STANDBY_FILE;
 
     /** What is saved is this old, so that the relays' disks have every record up to it even after a power cut. */
     private static final long SAVED_AGE_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -115,8 +116,12 @@ final class FollowedNumbers {
         }
     }
 
-    /** Its own checkpoint serves if it has lately been a member. */
-    synchronized NumberingState at(RelayChoice end) throws IOException {
+    /**
+     * Its own checkpoint serves if it has lately been a member.
+     *
+     * @param timelineId that of the last record
+     */
+    synchronized NumberingState at(RelayChoice end, long timelineId) throws IOException {
         if (following && newest.sequence() == end.lastSequence()) {
             return newest;
         }
@@ -128,6 +133,9 @@ final class FollowedNumbers {
                 .sorted(Comparator.comparingLong(NumberingState::sequence).reversed())
                 .toList();
         for (NumberingState start : starts) {
+            if (start.sequence() == end.lastSequence() && start.timelines().idAt(start.sequence()) == timelineId) {
+                return start;
+            }
             Optional<NumberingState> reached =
                     PutBack.stateAt(node, end, start).filter(state -> state.sequence() == end.lastSequence());
             if (reached.isPresent()) {
