@@ -11,17 +11,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import meridian.platform.NodeRole;
+import meridian.platform.disk.OriginalMark;
+import meridian.platform.net.Network;
 import meridian.platform.node.LiveNode;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.TimelineCause;
 import meridian.protocol.sbe.TimelineStartedDecoder;
+import meridian.stream.block.HistoryEnd;
 import meridian.stream.log.SegmentReader;
 import meridian.stream.log.StreamLog;
 import meridian.stream.log.TimelinesFile;
+import meridian.stream.net.SightingReporter;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -292,6 +298,35 @@ class TimelineTest {
         }
     }
 
+    @Test
+    void aPutBackFromARelayThatMayHaveForgottenAdmitsALoss() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            try (LiveNode relay = cluster.startRelay("relay-1")) {
+                cluster.trade(100);
+                Path copy = cluster.copyDisk("sequencer-1");
+                cluster.trade(100);
+                cluster.awaitAllApplied();
+                cluster.crash("sequencer-3");
+                cluster.trade(1_000);
+                cluster.awaitRelay(relay);
+                List.of("sequencer-1", "sequencer-2").forEach(cluster::crash);
+                cluster.restoreDisk("sequencer-1", copy);
+                cluster.wipe("sequencer-2");
+            }
+            OriginalMark.markAsCopy(cluster.directory("relay-1"));
+
+            try (LiveNode relay = cluster.startRelay("relay-1")) {
+                cluster.startAll(MEMBERS);
+                cluster.await(
+                        "it to ask", () -> cluster.whyNotReady("sequencer-3").contains("put-back"));
+                cluster.post("sequencer-3", "/admin/put-back", Map.of("reason", "disks lost"));
+                cluster.awaitRelay(relay);
+
+                assertThat(stopAndListCauses(cluster)).containsExactly(Founded, TimelineCause.RecordsGivenUp);
+            }
+        }
+    }
+
     private static Object putBack(Cluster cluster, String lost) throws Exception {
         return cluster.post("sequencer-1", "/admin/put-back", Map.of("reason", "disks lost", "lost", lost));
     }
@@ -317,6 +352,44 @@ class TimelineTest {
         cluster.awaitAllReady();
         cluster.trade(1);
         cluster.awaitAllApplied();
+    }
+
+    @Test
+    void aSightingThatComesAfterAColdStartBeginsOneThatAdmitsTheLossOnce() throws Exception {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
+            cluster.trade(100);
+            long founded = HexFormat.fromHexDigitsToLong(
+                    cluster.status(cluster.leader()).get("timeline").toString());
+            MEMBERS.forEach(cluster::crash);
+            LiveNode relay = cluster.startRelay("relay-1");
+            cluster.startAll(MEMBERS);
+            cluster.trade(100);
+            cluster.traders().forEach(Trader::keepSendingFew);
+
+            try (relay;
+                    LiveNode backup = cluster.cutOff("gateway-2", List.of());
+                    Network network = backup.newNetwork();
+                    SightingReporter reporter = new SightingReporter(
+                            backup.clock(),
+                            network,
+                            cluster.file().nodes(NodeRole.SEQUENCER),
+                            SightingReporter.BACKUP,
+                            () -> HistoryEnd.at(founded, 1_000_000))) {
+                cluster.await("the loss to be found", () -> {
+                    reporter.keepReporting(backup.clock().nanoTime());
+                    network.poll(0);
+                    return MEMBERS.stream()
+                            .anyMatch(member -> cluster.status(member)
+                                    .get("events")
+                                    .toString()
+                                    .contains("loss_found"));
+                });
+                cluster.awaitProgress();
+            }
+
+            assertThat(stopAndListCauses(cluster))
+                    .containsExactly(Founded, TimelineCause.ColdStart, TimelineCause.RecordsGivenUp);
+        }
     }
 
     static List<TimelineCause> stopAndListCauses(Cluster cluster) {

@@ -124,12 +124,14 @@ record AccountEndpoints(
                 : queries.ask(key, venue -> venue.atLeast(sequence).account(0)).thenApply(admitted -> answer);
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored")
     private CompletableFuture<JsonObject> orders(Reader reader, Query query) {
         query.allow("openOnly", "0");
         return read(
                         reader,
                         false,
-                        (venue, ids) -> OrderList.ask(reader.key(), query, venue, markets.idsFor(query), ids))
+                        (venue, ids) -> OrderList.ask(reader.key(), query, queries, venue, markets.idsFor(query), ids))
+                .thenCompose(listing -> listing)
                 .thenCompose(found -> found.map(list -> list.page(markets, history, accepted))
                         .orElseGet(() -> past(reader, false, past -> past.endedOrders(query))));
     }
