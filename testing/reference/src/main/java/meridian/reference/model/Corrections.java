@@ -213,11 +213,13 @@ final class Corrections {
                     RejectReason.PositionLimit);
         }
         if (position.isIsolated()) {
-            require(position.plain(Side.Buy) <= Math.max(0, -size) && position.plain(Side.Sell) <= Math.max(0, size), RejectReason.OrdersOpen);
-venue.leverages.checkMemory(account, position);
-}
-Pool pool = position.pool();
-long before = pool.exposure(position);
+            require(
+                    position.plain(Side.Buy) <= Math.max(0, -size) && position.plain(Side.Sell) <= Math.max(0, size),
+                    RejectReason.OrdersOpen);
+            venue.leverages.checkMemory(account, position);
+        }
+        Pool pool = position.pool();
+        long before = pool.exposure(position);
         long after = position.isIsolated()
                 ? Math.abs(size)
                 : Math.max(position.buys + Math.max(size, 0), position.sells + Math.max(-size, 0));
@@ -238,9 +240,9 @@ long before = pool.exposure(position);
                                 gain,
                                 position.maintenanceMargin(after) - position.maintenanceMargin(before))));
         if (size == 0 && pool.positions() == 1) {
- lack = Math.max(lack, -(equity + gain));
-}
-long topUp = 0;
+            lack = Math.max(lack, -(equity + gain));
+        }
+        long topUp = 0;
         if (position.isIsolated()) {
             long atChosenRate =
                     lack(equity - pool.initial(), gain, position.initialMargin(after) - position.initialMargin(before));

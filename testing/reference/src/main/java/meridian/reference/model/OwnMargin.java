@@ -103,21 +103,26 @@ final class OwnMargin {
                     : Math.max(money() - need, Math.min(money(), fullMargin(position::initialRate)));
         }
         reserve = Math.max(0, money() - amount);
-}
+    }
 
-long unreserved() {
- return Math.max(0, Math.max(maintenance(Side.Buy), maintenance(Side.Sell)) - reserve);
-}
+    long unreserved() {
+        return Math.max(0, Math.max(maintenance(Side.Buy), maintenance(Side.Sell)) - reserve);
+    }
 
-BeforeFill beforeFill(Side side) {
+    BeforeFill beforeFill(Side side) {
         Position position = pool.isolated;
         long opposite = position.opposite(side);
         return new BeforeFill(
                 amount, Math.abs(position.size), position.cost, opposite, position.plain(side) > opposite);
     }
 
-    void afterFill(BeforeFill before, Order order, Liquidity liquidity, Settlement.Execution execution, Settlement.Money money) {
- long quantity = execution.quantity();
+    void afterFill(
+            BeforeFill before,
+            Order order,
+            Liquidity liquidity,
+            Settlement.Execution execution,
+            Settlement.Money money) {
+        long quantity = execution.quantity();
         long closed = Math.min(quantity, before.opposite);
         long kept = before.own - money.funding();
         long left = kept + money.proceeds() - money.fee();
@@ -134,46 +139,48 @@ BeforeFill beforeFill(Side side) {
             boolean opens = order.session != null && !order.reduceOnly && before.sideOpened;
             amount = closed == 0 ? kept : Math.min(part, Math.max(left, money() - (opens ? need() : reserve)));
             if (closed < quantity) {
- enter(before, order, execution, quantity - closed);
-}
-}
-}
+                enter(before, order, execution, quantity - closed);
+            }
+        }
+    }
 
-private void enter(BeforeFill before, Order order, Settlement.Execution execution, long opened) {
- Position position = pool.isolated;
- Instrument book = position.instrument;
- long rate = position.initialRate(Math.abs(position.size));
- boolean adds = before.opposite == 0 && before.size > 0;
- long extra = adds ? ceil(Math.abs(before.cost), rate - position.initialRate(before.size), BPS) : book.slack();
- long worse = Math.max(0, (order.buys() ? 1 : -1) * (execution.price() - order.reservedMark));
- long entered = amount + extra + ceil(Numbers.towardZero(execution.notional(), opened, execution.quantity()), rate, BPS);
- long reserved = amount + extra + ceil(book.up(order.reservedMark, opened), rate, BPS) + book.up(worse, opened);
- amount = Math.min(pool.margin, Math.max(entered, Math.min(forInitial(), Math.max(reserved, money() - need()))));
- reserve = Math.max(0, Math.min(reserve, money() - amount));
-}
+    private void enter(BeforeFill before, Order order, Settlement.Execution execution, long opened) {
+        Position position = pool.isolated;
+        Instrument book = position.instrument;
+        long rate = position.initialRate(Math.abs(position.size));
+        boolean adds = before.opposite == 0 && before.size > 0;
+        long extra = adds ? ceil(Math.abs(before.cost), rate - position.initialRate(before.size), BPS) : book.slack();
+        long worse = Math.max(0, (order.buys() ? 1 : -1) * (execution.price() - order.reservedMark));
+        long entered = amount
+                + extra
+                + ceil(Numbers.towardZero(execution.notional(), opened, execution.quantity()), rate, BPS);
+        long reserved = amount + extra + ceil(book.up(order.reservedMark, opened), rate, BPS) + book.up(worse, opened);
+        amount = Math.min(pool.margin, Math.max(entered, Math.min(forInitial(), Math.max(reserved, money() - need()))));
+        reserve = Math.max(0, Math.min(reserve, money() - amount));
+    }
 
-/** The own margin with which the position alone meets its initial margin. */
-private long forInitial() {
- Position position = pool.isolated;
- return position.initialMargin(Math.abs(position.size)) - position.unrealised();
-}
+    /** The own margin with which the position alone meets its initial margin. */
+    private long forInitial() {
+        Position position = pool.isolated;
+        return position.initialMargin(Math.abs(position.size)) - position.unrealised();
+    }
 
-private long wanted(long need) {
- return need == 0 ? 0 : need + Math.max(0, forInitial() - amount);
-}
+    private long wanted(long need) {
+        return need == 0 ? 0 : need + Math.max(0, forInitial() - amount);
+    }
 
-private long maintenance(Side side) {
- Position position = pool.isolated;
- long opening = position.plain(side) - position.opposite(side);
- if (opening <= 0) {
- return 0;
- }
- long held = Math.abs(position.size) - position.opposite(side);
- long value = ceil(side == Side.Buy ? buysWorth : sellsWorth, opening, position.plain(side));
- return ceil(value, position.instrument.maintenanceRate(held + opening), BPS);
-}
+    private long maintenance(Side side) {
+        Position position = pool.isolated;
+        long opening = position.plain(side) - position.opposite(side);
+        if (opening <= 0) {
+            return 0;
+        }
+        long held = Math.abs(position.size) - position.opposite(side);
+        long value = ceil(side == Side.Buy ? buysWorth : sellsWorth, opening, position.plain(side));
+        return ceil(value, position.instrument.maintenanceRate(held + opening), BPS);
+    }
 
-private long need() {
+    private long need() {
         return Math.max(need(Side.Buy, 0, 0), need(Side.Sell, 0, 0));
     }
 
@@ -189,7 +196,12 @@ private long need() {
         long worth = (side == Side.Buy ? buysWorth : sellsWorth) + moreWorth;
         long rate = position.initialRate(held + opening);
         long value = ceil(Math.max(worth, book.up(book.mark(), plain)), opening, plain);
-        long uplift = held == 0 ? 0 : ceil(Math.max(Math.abs(position.cost), book.up(book.mark(), held)), rate - position.initialRate(held), BPS);
+        long uplift = held == 0
+                ? 0
+                : ceil(
+                        Math.max(Math.abs(position.cost), book.up(book.mark(), held)),
+                        rate - position.initialRate(held),
+                        BPS);
         return ceil(value, rate, BPS) + uplift + 2 * book.slack();
     }
 }

@@ -35,14 +35,16 @@ final class Pool {
 
     /** Its initial margin, as if no leverage had been chosen. */
     long listed() {
-        return account.hasChosen ? sum(position -> position.listedInitialMargin(exposure(position))) + unreserved() : initial();
+        return account.hasChosen
+                ? sum(position -> position.listedInitialMargin(exposure(position))) + unreserved()
+                : initial();
     }
 
     private long unreserved() {
- return hasOwnMargin() ? own.unreserved() : 0;
-}
+        return hasOwnMargin() ? own.unreserved() : 0;
+    }
 
-/** What a liquidation adds back to a negative equity. */
+    /** What a liquidation adds back to a negative equity. */
     long heldForOrders() {
         return hasOwnMargin() ? own.amount - own.cash() : holds();
     }

@@ -70,8 +70,8 @@ final class Settlement {
         Money money = new Money(notional, proceeds, funding, fee);
         if (before != null) {
             order.pool().own.afterFill(before, order, liquidity, execution, money);
- }
- outputs.filled(order, liquidity, execution.price, quantity, money);
+        }
+        outputs.filled(order, liquidity, execution.price, quantity, money);
         if (order.account.clearingSessionId != 0) {
             outputs.cleared(order, liquidity, execution.price, quantity, money);
         }
