@@ -1,6 +1,6 @@
 # TS8: `price-feed` reports every rejected price
 
-Status: open.
+Status: fixed.
 
 Found by: a tester, in two runs under load.
 
@@ -14,4 +14,8 @@ The rejection's text has the request's number, so `PriceRelay` takes each for a 
 
 ## Fix
 
-None has been tried. It should compare the reasons. There is no test yet.
+It compares the reasons, at no cost.
+
+## Test
+
+`PriceRelayTest`.

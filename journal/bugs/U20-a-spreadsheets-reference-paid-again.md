@@ -1,6 +1,6 @@
 # U20: A reference that a spreadsheet had changed paid again
 
-Status: fixed, with a stated limit. A reference that a spreadsheet has turned into quite another one is a new transfer, as [the manual](../../docs/venue.md) says.
+Status: partly fixed, and the rest is open. A reference that a spreadsheet has turned into quite another one is a new transfer, as [the manual](../../docs/venue.md) says.
 
 Found by: the check of the promises ([journal 300](../300-the-check-of-release-0-3-0.md)).
 
@@ -29,7 +29,7 @@ Refusing every reference that looks like a date would have been simpler, but it 
 
 A reference that can be a date takes up to four more rows of 96 bytes.
 
-## Why the rest is a limit
+## What is left
 
 A spreadsheet works out `+4711-4700` as `11`, and a text that names a cell as whatever that cell holds. It also drops the seconds of a time, and knows the months of every language. The second request then has the same bytes as an honest second payment of that amount.
 Whatever refuses all such repeats refuses every second payment of an amount.
@@ -38,4 +38,6 @@ That argument was checked again for release 0.6.0, apart from the work on the co
 It used to claim that any text can come back as any other, which goes too far. A spreadsheet changes only what it takes for a number, a date, a time, a truth value or a formula, so the manual now advises a first word such as `wire-`.
 The venue could demand such a form, or check digits. That would refuse banks' own references, and every program that uses plain numbers as the manual allows, so we did not.
 
-`TransfersTest.whatAFormulaComesToIsAnotherReferenceAndEachIsPaidOnce` shows the limit. It replaces a test that was expected to fail.
+It is a wrong result all the same, so `TransfersTest.soIsOneThatItTookForAFormula` is expected to fail again. For release 0.6.0 it had been turned into a test that asserted the second payment.
+
+[BO12](BO12-the-original-of-a-cut-reference-paid-again.md) mended the copy that comes before its original. Still paid twice are a formula's result, a time without its seconds, a month in another language, a year of one digit as in `10-5-7`, and a copy that was rounded up to 15 digits and comes after its original.

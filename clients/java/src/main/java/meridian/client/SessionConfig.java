@@ -85,8 +85,7 @@ public record SessionConfig(
     public SessionConfig onlyIn(long timelineName) {
         return onTimeline(name -> {
             if (timelineName != TimelineName.NONE && TimelineName.parse(name) != timelineName) {
-                throw new SessionException(
-                        "session " + sessionId + " has ended, since the venue has begun another timeline");
+                throw SessionException.inAnotherTimeline(sessionId);
             }
             timelineListener.accept(name);
         });

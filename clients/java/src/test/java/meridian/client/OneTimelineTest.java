@@ -22,7 +22,7 @@ class OneTimelineTest extends SilentVenue {
     @Test
     void aSessionEndsInAnother() {
         assertThatThrownBy(() -> connectOnlyIn(0xA1))
-                .isInstanceOf(SessionException.class)
+                .matches(failure -> failure instanceof SessionException ended && ended.isInAnotherTimeline())
                 .hasMessageContaining("another timeline");
     }
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransfersTest {
     private static final int FEES = 0;
@@ -228,14 +229,15 @@ class TransfersTest {
     }
 
     @Test
-    void whatAFormulaComesToIsAnotherReferenceAndEachIsPaidOnce() {
+    @ExpectedToFail(
+            value = "U20: what is left of that reference is also an honest one",
+            withExceptions = AssertionError.class)
+    void soIsOneThatItTookForAFormula() {
         deposit(50, 0, "+4711-4700");
-        deposit(50, 0, "11");
-        alice.has(DOLLARS, 1_100, 0);
 
-        deposit(50, 0, "+4711-4700");
         deposit(50, 0, "11");
-        alice.has(DOLLARS, 1_100, 0);
+
+        alice.has(DOLLARS, 1_050, 0);
     }
 
     @ParameterizedTest

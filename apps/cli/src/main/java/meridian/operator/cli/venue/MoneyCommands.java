@@ -44,8 +44,27 @@ public final class MoneyCommands {
                         "The transfer's own number or ASCII text, such as the bank's. A repeat of it moves nothing.")
         private String reference;
 
+        int book(TransferKind kind, int accountId, String symbol, String amount) {
+            try {
+                return send(
+                        kind,
+                        accountId,
+                        Catalogue.lookUp(venue(), listed -> relyingOn(listed).asset(symbol)),
+                        amount);
+            } catch (SessionException e) {
+                if (!e.isInAnotherTimeline()) {
+                    throw e;
+                }
+                // Just after a restart, listings of any age can still be those of the timeline before.
+                long now = venue().presentSequence();
+                Catalogue present = new Catalogue(
+                        venue().query(client -> client.atLeast(now).reference()));
+                return send(kind, accountId, relyingOn(present).asset(symbol), amount);
+            }
+        }
+
         /** Even a true repeat fails, so that a script does not pay out a second time. */
-        int book(TransferKind kind, int accountId, Asset asset, String amount) {
+        private int send(TransferKind kind, int accountId, Asset asset, String amount) {
             Booking booking = new Booking(kind, accountId, asset, Decimals.parse(amount, asset.decimals()), reference);
             Withdrawals.requireNoLaterStep(reference);
             if (kind == TransferKind.Withdrawal || SpreadsheetCopies.mayExistOf(booking)) {
@@ -84,11 +103,7 @@ public final class MoneyCommands {
         String symbol;
 
         int book(TransferKind kind) {
-            return book(
-                    kind,
-                    accountId,
-                    Catalogue.lookUp(venue(), listed -> relyingOn(listed).asset(symbol)),
-                    amount);
+            return book(kind, accountId, symbol, amount);
         }
     }
 
@@ -118,9 +133,7 @@ public final class MoneyCommands {
 
         @Override
         public Integer call() {
-            Asset asset = Catalogue.lookUp(
-                    venue(), listed -> relyingOn(listed).asset(Integer.toString(Catalogue.MARGIN_ASSET)));
-            return book(TransferKind.FundInsurance, 0, asset, amount);
+            return book(TransferKind.FundInsurance, 0, Integer.toString(Catalogue.MARGIN_ASSET), amount);
         }
     }
 
