@@ -59,7 +59,7 @@ public final class Members {
         List<Timeline> losses = errand.losses();
         if (losses.isEmpty()) {
             if (errand.highestAccountId() <= highestGiven) {
-                next.getAsInt();
+                var unused = next.getAsInt();
             }
             return;
         }

@@ -88,7 +88,7 @@ public final class MetricsPage {
         /** Not logged, or anybody could fill the disk. */
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            context.close();
+            var unused = context.close();
         }
     }
 }
