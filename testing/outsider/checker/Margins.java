@@ -74,7 +74,8 @@ final class Margins {
         record.forEach(this::apply);
     }
 
-    private static boolean fromSix(Event event) { return Bytes.i16(event.message, -2) >= 6; }
+    private static int version(Event event) { return Bytes.i16(event.message, -2); }
+    private static boolean fromSix(Event event) { return version(event) >= 6; }
 
     private boolean acceptsClose(Event event) {
         return Bytes.template(event.message) == Bytes.ACCEPTED && Bytes.isReduceOnly(request(event.session, Bytes.i64(event.message, 16)));
@@ -153,17 +154,35 @@ final class Margins {
             checker.gates.judge(order.book, counted == 0, event.message);
             if (!accepted) return;
         }
+        checker.findings.count(accepted ? "orders with enough margin" : "orders without", 1);
+        if (counted == 0 && version(event) >= 7) {
+            judgeClose(event, order, mayRest, accepted);
+            return;
+        }
         open[order.side] += counted;
         boolean covered = equity(id) - order.hold() >= required(id, true);
         open[order.side] -= counted;
         boolean mayClose = counted == 0 && order.hold() <= margin(order.book, order.open, Market.MAINTENANCE_BPS) && equity(id) - (mayRest ? order.hold() : 0) >= required(id, false);
         boolean withinBudget = fromSix(event) && counted == 0 && !mayRest && equity(id) >= required(id, false) && order.hold() <= budget(id, order);
-        checker.findings.count(accepted ? "orders with enough margin" : "orders without", 1);
         // Neither cover nor a budget helps a closing order while an index is not trusted, which is not followed here.
         if (accepted ? !covered && !mayClose && !withinBudget : mayClose || covered && counted != 0) report("wrong-margin", event);
     }
 
-    /** Of a close that may not rest. */
+    /** From version 7. Whether the account is unpriced is not followed here, so it may have the larger budget, and must have the smaller. */
+    private void judgeClose(Event event, Order order, boolean mayRest, boolean accepted) {
+        int id = event.session;
+        long equity = equity(id), listed = required(id, true), maintenance = required(id, false), exposure = exposure(id, order.book);
+        long least = margin(order.book, order.open, Market.MAINTENANCE_BPS);
+        long keepsInitial = Math.max(0, equity - listed) + margin(order.book, order.open, rate(Market.INITIAL_BPS, exposure));
+        long share = equity >= listed ? keepsInitial : Math.max(0, equity) * margin(order.book, order.open, rate(Market.MAINTENANCE_BPS, exposure)) / maintenance;
+        boolean healthy = equity >= maintenance, standing = mayRest ? equity - order.hold() >= maintenance : equity >= 0;
+        boolean mayPass = equity - order.hold() >= listed || standing && order.hold() <= (healthy ? Math.max(least, Math.min(share, keepsInitial)) : share);
+        boolean mustPass = standing && order.hold() <= (healthy ? least : Math.min(least, share));
+        if (accepted && !healthy) checker.findings.count("closes below maintenance", 1);
+        if (accepted ? !mayPass : mustPass || Bytes.i64(event.message, 33) != equity - listed || Bytes.i64(event.message, 41) != order.hold()) report("wrong-margin", event);
+    }
+
+    /** Of a close that may not rest, in version 6. */
     private long budget(int id, Order order) {
         long exposure = exposure(id, order.book);
         return Math.min(equity(id) - required(id, false) + margin(order.book, order.open, rate(Market.MAINTENANCE_BPS, exposure)),
