@@ -65,8 +65,25 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
             return signed.map(Keyring.Signed::signature).orElse("");
         }
 
+        LossNotice lossNotice() {
+            return key.loss().to(program);
+        }
+
         UnsafeBuffer once(UnsafeBuffer request) {
-            return signed.map(by -> OrderRequests.once(by, request.byteArray())).orElse(request);
+            return once(request, 0);
+        }
+
+        /** @param part tells the requests apart that are made of this one */
+        UnsafeBuffer once(UnsafeBuffer request, int part) {
+            return signed.map(by -> OrderRequests.once(by.nonce() + part, by.timestampMillis(), request.byteArray()))
+                    .orElse(request);
+        }
+
+        /** It tells the venue its timestamp even if it has no signature. */
+        UnsafeBuffer dated(UnsafeBuffer request) {
+            return signed.isPresent()
+                    ? once(request)
+                    : OrderRequests.once(ThreadLocalRandom.current().nextLong(), madeMillis, request.byteArray());
         }
     }
 
@@ -76,11 +93,31 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
 
     /** Asks the venue whatever must be known before the request is sent, which is usually nothing. */
     CompletableFuture<Ids> prepare(String operation, Instruction instruction) {
+        return ids(operation, instruction).thenCompose(ids -> prepare(operation, instruction, ids));
+    }
 
+    /** The key then knows of any loss of history, and this server whether the books have opened since. */
+    CompletableFuture<Ids> ids(String operation, Instruction instruction) {
         CompletableFuture<Ids> known = queries.ids(instruction.key());
+        if (markets.hasOpenBook() || operation.equals("cancel")) {
+            return known;
+        }
+        return known.thenCompose(ids -> instruction.lossNotice().awaitsAnOrder()
+                ? Refusal.after(LOOK_UP_NANOS, roundTrip(instruction, ids), Refusal::notCarriedOut)
+                        .thenCompose(newest ->
+                                markets.catchUpWith(newest.sequence(), instruction.receivedNanos() + LOOK_UP_NANOS))
+                        .handle((listed, unanswered) -> ids)
+                : known);
+    }
+
+    CompletableFuture<Ids> prepare(String operation, Instruction instruction, Ids ids) {
         return operation.equals("amend")
-                ? known.thenCompose(ids -> checkRepeatedTerms(instruction, ids).thenApply(checked -> ids))
-                : known;
+                ? checkRepeatedTerms(instruction, ids).thenApply(checked -> ids)
+                : CompletableFuture.completedFuture(ids);
+    }
+
+    private CompletableFuture<Response> roundTrip(Instruction instruction, Ids ids) {
+        return send(instruction, OrderRequests.roundTrip(), ids.timelines().present());
     }
 
     /** An order that is not open is left for the venue to reject. */
@@ -91,8 +128,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         }
         OrderName name = name(instruction.fields(), ids);
         // After the round trip, the query reflects even an order that has just been placed elsewhere.
-        CompletableFuture<Optional<OwnOrder>> found = send(
-                        instruction, OrderRequests.roundTrip(), ids.timelines().present())
+        CompletableFuture<Optional<OwnOrder>> found = roundTrip(instruction, ids)
                 .thenCompose(newest -> instruction
                         .key()
                         .lookUps
@@ -107,12 +143,18 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
 
     /** @param ids from {@link #prepare} */
     CompletableFuture<JsonObject> carryOut(String operation, Instruction instruction, Ids ids) {
-        Query fields = instruction.fields();
         if (!operation.equals("cancel")) {
+            Query fields = instruction.fields();
             tellOfLoss(
                     instruction,
-                    fields.text("orderLinkId", operation.equals("amend") ? fields.text("orderId", "") : ""));
+                    List.of(fields.text("orderLinkId", operation.equals("amend") ? fields.text("orderId", "") : "")));
         }
+        return carryOutOnceTold(operation, instruction, ids);
+    }
+
+    /** For after {@link #tellOfLoss}. */
+    CompletableFuture<JsonObject> carryOutOnceTold(String operation, Instruction instruction, Ids ids) {
+        Query fields = instruction.fields();
         Market market;
         try {
             market = markets.findAtAnyAge(fields.category(), fields.text("symbol"));
@@ -127,16 +169,25 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         }
         OrderName order = name(fields, ids);
         UnsafeBuffer request = operation.equals("amend")
-                ? OrderRequests.amend(fields, market, order)
-                : OrderRequests.cancel(fields, market, order);
-        return sendOnce(instruction, request, ids)
+                ? instruction.dated(OrderRequests.amend(fields, market, order))
+                : instruction.once(OrderRequests.cancel(fields, market, order));
+        fields.refuseUnread();
+        return send(instruction, request, ids.timelines().present())
                 .thenApply(outcome -> answer(outcome, instruction, ids, market, order.tag()));
     }
 
-    /** Refuses an order whose program has yet to hear of lost history. */
-    void tellOfLoss(Instruction instruction, String name) {
+    /**
+     * Refuses a request whose program has yet to hear of lost history.
+     *
+     * @param names those of its orders
+     */
+    void tellOfLoss(Instruction instruction, List<String> names) {
+        LossNotice notice = instruction.lossNotice();
+        if (!markets.hasOpenBook()) {
+            notice.onOrderForClosedBooks();
+        }
         long waitedMillis = Documents.millis(System.nanoTime() - instruction.receivedNanos());
-        instruction.key().loss().to(instruction.program()).onOrder(name, instruction.madeMillis(), waitedMillis);
+        notice.onOrders(names, instruction.madeMillis(), waitedMillis);
     }
 
     Market perpetual(Query fields) {
@@ -166,6 +217,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
                 .thenApply(outcome -> {
                     if (fields.has("orderLinkId") && outcome instanceof Response.Rejected rejection) {
                         Rejections.refuseIfUsedUp(rejection);
+                        Rejections.refuseIfUndecided(rejection);
                     }
                     if (outcome instanceof Response.Rejected rejection
                             && rejection.reason() == RejectReason.UnknownOrder) {
@@ -181,10 +233,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
         for (StopTerms stop : stops) {
             Side side = order.fields().text("side").equals("Buy") ? Side.Sell : Side.Buy;
             UnsafeBuffer request = stop.request(market, side, Attachment.Order, stops.subList(0, requests.size()));
-            requests.add(order.signed()
-                    .map(by -> OrderRequests.once(
-                            by.nonce() + 1 + requests.size(), by.timestampMillis(), request.byteArray()))
-                    .orElse(request));
+            requests.add(order.once(request, 1 + requests.size()));
         }
         return requests;
     }
@@ -213,12 +262,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
     /** The venue must know the age of an order that is not fresh, in case it has forgotten an earlier copy. A signed one always says it. */
     private static UnsafeBuffer dated(Instruction instruction, UnsafeBuffer order) {
         boolean isFresh = System.currentTimeMillis() - instruction.madeMillis() < FRESH_MILLIS;
-        return instruction.signed().isPresent()
-                        || isFresh
-                        || !instruction.fields().has("orderLinkId")
-                ? instruction.once(order)
-                : OrderRequests.once(
-                        ThreadLocalRandom.current().nextLong(), instruction.madeMillis(), order.byteArray());
+        return isFresh || !instruction.fields().has("orderLinkId") ? instruction.once(order) : instruction.dated(order);
     }
 
     /** The symbol may be listed by the time another copy comes, or have been when an earlier one came. So the venue must give this outcome. */
@@ -228,6 +272,7 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
                 .thenApply(outcome -> {
                     Response.Rejected rejection = (Response.Rejected) outcome;
                     Rejections.refuseIfUsedUp(rejection);
+                    Rejections.refuseIfUndecided(rejection);
                     throw rejection.reason() == RejectReason.UnknownInstrument
                             ? unlisted
                             : Rejections.of(rejection, RejectionText.IN_UNITS, ids);
@@ -291,11 +336,6 @@ record Trading(Markets markets, LiveBooks books, KeySessions sessions, KeyQuerie
                 OrderRequests.encode(new CancelAfterEncoder(), timer -> timer.millis(millis))
                         .byteArray(),
                 RejectionText.IN_UNITS);
-    }
-
-    private CompletableFuture<Response> sendOnce(Instruction instruction, UnsafeBuffer request, Ids ids) {
-        instruction.fields().refuseUnread();
-        return send(instruction, instruction.once(request), ids.timelines().present());
     }
 
     private JsonObject answer(Response outcome, Instruction instruction, Ids ids, Market market, String tag) {
