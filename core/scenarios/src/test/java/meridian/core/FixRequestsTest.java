@@ -385,7 +385,7 @@ class FixRequestsTest {
         buy("b", 5, 98);
         hears("Accepted b/: 0 filled and 5 open of 5, refusal 0");
         reset(logon + 1, mark);
-        hears("reserved -2", "logon Yes: received 0, origin 0");
+        hears("logon Yes: received 0, origin -1");
     }
 
     @Test

@@ -61,11 +61,13 @@ final class FixDelivery {
             }
             return;
         }
-        origins.put(id, Math.max(0, first - (isTested ? 3 : 2)));
+        // A trader's number 1 is never a report, so an origin of -1 leaves room for the test before any.
+        boolean hasRoom = isTested && state.version.finalised() >= 7;
+        origins.put(id, Math.max(hasRoom ? -1 : 0, first - (isTested ? 3 : 2)));
         receipts.setFirstUnconfirmed(id, first);
         receipts.setResetAt(id, nextNumber(id));
-        if (isTested && first <= 2) {
-            repeat(session, -2); // There is no room before it. A trader's number 1 is never a report.
+        if (isTested && !hasRoom && first <= 2) {
+            repeat(session, -2);
         }
     }
 

@@ -44,7 +44,7 @@ record LogonAnswer(
                 answer.received(),
                 answer.resumeLimit(),
                 answer.reportsKept(),
-                Math.max(0, answer.origin()),
+                answer.origin() == ClearingLogonAnsweredDecoder.originNullValue() ? 0 : answer.origin(),
                 answer.bar(),
                 Math.max(0, answer.setBack()),
                 Math.max(0, answer.setBackBefore()),

@@ -142,7 +142,7 @@ final class OutboundNumbers {
         long highestMsgSeqNum = highestSent - era.base();
         if (firstMsgSeqNum < presumed) {
             connection.refuse("your numbers have been reset since your last Logon here: log on again");
-        } else if (firstMsgSeqNum == 1 && era.base() > 0) {
+        } else if (firstMsgSeqNum == 1 && era.base() != 0) {
             writer.sendGapFill(1, 2, true); // It was the Logon that reset the numbers.
             if (lastMsgSeqNum != 1) {
                 resend(2, lastMsgSeqNum);
@@ -187,7 +187,7 @@ final class OutboundNumbers {
 
     /** After a reset, number 1 is the Logon that made it. */
     private boolean isOfStream(long msgSeqNum) {
-        return msgSeqNum >= (era.base() > 0 ? 2 : 1) && msgSeqNum <= highestSent - era.base();
+        return msgSeqNum >= (era.base() != 0 ? 2 : 1) && msgSeqNum <= highestSent - era.base();
     }
 
     /** The Logout will first give way to a test, so that a session which ends in good order leaves nothing to be sent again. */

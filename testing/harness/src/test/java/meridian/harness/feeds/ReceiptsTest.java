@@ -183,6 +183,27 @@ class ReceiptsTest extends DropCopyScene {
     }
 
     @Test
+    void theSessionsVeryFirstReportComesInItsTurnToo() {
+        firmsTarget = Fix.ORDERS;
+        Firm first = reset();
+        first.expect("1 A");
+        venue.trade(TRADER, 11, 1, MID, 1);
+        first.link.close();
+
+        Firm trader = resetAgain();
+        venue.run(200);
+        assertThat(trader.reportNumbers).containsExactly(1L, 2L);
+
+        venue.restartFrontEnds();
+        firmsLastNumber = 20;
+        Firm again = new Firm(TRADER, PASSWORD, logon -> logon.integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1));
+        venue.run(200);
+        assertThat(reports(again))
+                .map(report -> report.replace("again ", ""))
+                .startsWith(reports(trader).toArray(String[]::new));
+    }
+
+    @Test
     void ifSomeAreNoLongerRetainedItIsToldSoAndGoesOn() {
         leaveInGoodOrderWithABid();
         venue.place(11, 1, Side.Sell, MID, 1);
