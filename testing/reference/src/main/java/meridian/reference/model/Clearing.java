@@ -135,8 +135,9 @@ final class Clearing {
             venue.count(Case.FIX_RESET_BEFORE_UNCONFIRMED_REPORTS);
             session.firstUnconfirmed = first;
             session.resetAt = session.clearingMessages + 1;
-            session.origin = Math.max(first - 2 - (isTested ? 1 : 0), 0);
-            if (isTested && first < 3) {
+            boolean makesRoom = isTested && venue.finalVersion >= 7;
+            session.origin = Math.max(first - 2 - (isTested ? 1 : 0), makesRoom ? -1 : 0);
+            if (isTested && first < 3 && !makesRoom) {
                 outputs.clearingNumberReserved(session, -2);
                 session.lastRepeat = session.clearingMessages;
             }
