@@ -157,6 +157,21 @@ class BackOfficeTransfersTest {
     }
 
     @Test
+    void orWhatTheVenueHasPaidInABust() {
+        Trader bob = exchange.trader(SPOT, 1_000);
+        bob.buysFrom(alice, 10, 100);
+        hold(alice.account(), 1_000, "w1");
+        send.bust(1, bob, alice, 10, 100);
+        assertThat(fees()).isEqualTo(FEES - 1_000);
+
+        withdraw(HOLDING, 1_000, end("w1"));
+        exchange.expectOperator("rejected: LossUnpaid 0");
+        deposit(alice.account(), 1_000, end("w1"));
+
+        assertThat(fees()).isEqualTo(FEES);
+    }
+
+    @Test
     void evenIfItWasHeldFromASubAccount() {
         send.openSubAccount(701, alice.account());
         deposit(701, 300, "wire-0");

@@ -108,7 +108,66 @@ class NoGiftsTest {
     }
 
     @Test
-    void norDoesASubAccountOrItsOrders() {
+    void norDoesSpendingItAndHavingThatTradeBusted() {
+        send.deposit(alice.account(), DOLLARS, 9_000);
+        long wire = send.lastReference();
+        alice.on(SPOT).buysFrom(maker.on(SPOT), 100, 100);
+
+        send.reverseDeposit(wire);
+        send.bust(1, alice.on(SPOT), maker, 100, 100);
+
+        assertThat(alice.balance(DOLLARS)).isEqualTo(1_000);
+        assertThat(fees(DOLLARS)).isEqualTo(FEES);
+    }
+
+    @Test
+    void aChangeOfMarginModeDoesNotShedWhatTheFundHasPaid() {
+        send.fundInsurance(10_000);
+        alice.chooses(MarginMode.Isolated, 0);
+        aliceLosesThreeTimesHerMargin();
+        alice.chooses(MarginMode.Cross, 0);
+
+        send.bust(1, alice, maker, 100, 100);
+
+        assertThat(alice.margin().equity()).isEqualTo(1_000);
+    }
+
+    @Test
+    void aBustDoesNotRefundWhatDeleveragingHasTaken() {
+        aliceLosesThreeTimesHerMargin();
+
+        send.bust(1, alice, maker, 100, 100);
+
+        assertThat(alice.margin().equity()).isEqualTo(1_000);
+    }
+
+    @Test
+    void anIsolatedPositionHidesNothingFromABust() {
+        maker.on(SPOT).buysFrom(alice.on(SPOT), 90, 100);
+        alice.chooses(MarginMode.Isolated, 100);
+        alice.buysFrom(maker, 100, 100);
+
+        send.bust(1, maker.on(SPOT), alice, 90, 100);
+
+        assertThat(alice.balance(DOLLARS)).isEqualTo(1_000);
+        assertThat(fees(DOLLARS)).isEqualTo(FEES);
+    }
+
+    @Test
+    void theVenuePaysNothingForABustWithinAFamily() {
+        send.openSubAccount(SUB_ACCOUNT, alice.account());
+        Trader sub = exchange.session(SUB_ACCOUNT, SPOT, session -> {});
+        send.deposit(SUB_ACCOUNT, COINS, 10);
+        alice.on(SPOT).buysFrom(sub, 10, 100);
+        send.withdraw(SUB_ACCOUNT, DOLLARS, 1_000);
+
+        send.bust(1, alice.on(SPOT), sub, 10, 100);
+
+        exchange.expectOperator("rejected: InsufficientMargin " + SUB_ACCOUNT);
+    }
+
+    @Test
+    void neitherASubAccountNorItsOrdersHideADeposit() {
         send.deposit(alice.account(), DOLLARS, 9_000);
         long wire = send.lastReference();
         send.openSubAccount(SUB_ACCOUNT, alice.account());
@@ -215,6 +274,13 @@ class NoGiftsTest {
         send.liquidate(alice.account(), PERPETUAL, 0, -2);
         assertThat(funds.size()).isNotZero();
         return funds;
+    }
+
+    private void aliceLosesThreeTimesHerMargin() {
+        alice.buysFrom(maker, 100, 100);
+        send.index(PERPETUAL, 70);
+        alice.isLiquidated(maker);
+        assertThat(alice.size()).isZero();
     }
 
     private void aWashTradeAndItsReverse() {

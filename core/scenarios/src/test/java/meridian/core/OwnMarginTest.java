@@ -16,6 +16,7 @@ import meridian.protocol.sbe.MarginMode;
 import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An isolated position loses its own margin and no more, and keeps the margin that it was entered with. Margins are 10% and 5%. */
 class OwnMarginTest {
@@ -136,6 +137,19 @@ class OwnMarginTest {
 
         assertThat(alice.size()).isEqualTo(99);
         assertThat(margin()).isLessThanOrEqualTo(1_000);
+    }
+
+    @Test
+    @ExpectedToFail("CE8: the core cannot tell this loss from a profit that the close had paid out")
+    void norDoesABustOfItsClose() {
+        send.deposit(0, DOLLARS, 100_000);
+        alice.buysFrom(maker, 100, 100);
+        maker.buysFrom(alice, 100, 100);
+        send.index(PERPETUAL, 70);
+
+        send.bust(2, maker, alice, 100, 100);
+
+        assertThat(margin() - (alice.balance(DOLLARS) - 100_000)).isLessThanOrEqualTo(1_000);
     }
 
     private long margin() {

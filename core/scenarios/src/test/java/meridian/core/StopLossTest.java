@@ -149,6 +149,18 @@ class StopLossTest {
     }
 
     @Test
+    void orToLetAStopLimitRest() {
+        Trader alice = longWith(1_000, 50);
+        alice.sells(50).reduceOnly().stop(89).at(88);
+        alice.buys(50).at(60);
+
+        send.index(PERPETUAL, 88);
+
+        alice.hears("cancelled #3: 50 ReduceOnly", "triggered #2: 50 at 88, refusal 0");
+        exchange.expectAsks(PERPETUAL, level(50, 88));
+    }
+
+    @Test
     void itStaysIfNoPriceCouldBeAffordedWithoutIt() {
         Trader alice = longWithAFarBid();
         maker.buys(50).at(75);

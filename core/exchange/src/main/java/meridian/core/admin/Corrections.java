@@ -133,7 +133,7 @@ public final class Corrections {
             return refusal;
         }
         List<Busts.Party> parties = busts.parties(book, trade);
-        refusal = busts.checkIsNoGift(book, parties, breach);
+        refusal = busts.checkIsNoGift(book, trade, parties, breach);
         if (refusal == null) {
             List<Repayment> repayments =
                     parties.stream().map(party -> party.repayment).toList();

@@ -8,14 +8,13 @@ import meridian.core.store.Records;
 import meridian.core.store.RowOrder;
 
 /**
- * The losses that the venue has borne for accounts. Nobody is asked for them, but a bust that undoes such a loss must not refund it.
+ * The losses that the fund and deleveraged traders have borne for customers. Nobody is asked for them, but a bust that undoes such a loss must not refund it.
  * It also has the <i>earmarks</i>, which are those that the fund is bound to bear once an account's last position has gone.
  */
 public final class BorneLosses extends KeyedTable {
     static final long BYTES = 80;
 
-    private static final long TO_THE_FUND = 1L << Integer.SIZE;
-    private static final long EARMARK = 2L << Integer.SIZE;
+    private static final long EARMARK = 1L << Integer.SIZE;
     private static final Layout LAYOUT = Layout.chained("borneLoss", 8);
     private static final Column AMOUNT = LAYOUT.number("amount");
     /** No later execution can have caused it. */
@@ -31,22 +30,14 @@ public final class BorneLosses extends KeyedTable {
         state.passing.add(this, AMOUNT, LAST_EXECUTION);
     }
 
-    public long toFees(int account, int asset) {
-        return amount(AccountTable.key(account, asset));
-    }
-
-    public void addToFees(int account, int asset, long change) {
-        change(AccountTable.key(account, asset), change, 0);
-    }
-
-    /** What the fund has paid for a pool, if that execution may have been the cause. */
-    public long toFund(int account, int pool, long executionId) {
-        int row = find(fundKey(account, pool));
+    /** What others have borne for the account's family, if that execution may have been the cause. */
+    public long since(int account, long executionId) {
+        int row = find(state.subAccounts.headOf(account));
         return row == NONE || executionId > get(row, LAST_EXECUTION) ? 0 : get(row, AMOUNT);
     }
 
-    public void addToFund(int account, int pool, long change) {
-        change(fundKey(account, pool), change, change > 0 ? state.venue.executions() : 0);
+    public void note(int account, long change) {
+        change(state.subAccounts.headOf(account), change, change > 0 ? state.venue.executions() : 0);
     }
 
     public long earmark(int account) {
@@ -99,10 +90,6 @@ public final class BorneLosses extends KeyedTable {
         set(row, LAST_EXECUTION, 0);
         remove(row);
         count--;
-    }
-
-    private long fundKey(int account, int pool) {
-        return TO_THE_FUND | AccountTable.key(account, pool == MarginChoices.CROSS ? 0 : state.choices.book(pool));
     }
 
     @Override

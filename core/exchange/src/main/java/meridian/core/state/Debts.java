@@ -6,7 +6,7 @@ import meridian.core.store.Column;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
 
-/** What the venue has lost on each reversal, and has yet to get back from withdrawals that were held before it. */
+/** What the fee balance has lost on each correction. It gets that back from the same customer's withdrawals that were held before it, and from later busts. */
 public final class Debts extends DenseTable {
     private static final Layout LAYOUT = Layout.chained("debt", 8);
     private static final Column HEAD = LAYOUT.unsigned("accountId", Layout.ID_BITS);
@@ -24,7 +24,7 @@ public final class Debts extends DenseTable {
 
     public void add(int account, int asset, long amount) {
         int row = insert(highestRow() + 1);
-        set(row, HEAD, headOf(account));
+        set(row, HEAD, state.subAccounts.headOf(account));
         set(row, ASSET, asset);
         set(row, SEQUENCE, state.venue.sequence());
         set(row, REST, amount);
@@ -37,29 +37,42 @@ public final class Debts extends DenseTable {
 
     /** Returns how much of the hold's amount they have taken. */
     public long repayFrom(Transfers.Entry hold) {
+        return repay(of(hold), hold.transfer().amount());
+    }
+
+    /** Of the account's whole family. */
+    public long total(int account, int asset) {
+        return IntStream.of(of(account, asset, 0))
+                .mapToLong(row -> get(row, REST))
+                .sum();
+    }
+
+    public void repay(int account, int asset, long amount) {
+        repay(of(account, asset, 0), amount);
+    }
+
+    private long repay(int[] rows, long most) {
         long repaid = 0;
-        for (int row : of(hold)) {
-            long part = Math.min(get(row, REST), hold.transfer().amount() - repaid);
+        for (int row : rows) {
+            long part = Math.min(get(row, REST), most - repaid);
             set(row, REST, get(row, REST) - part);
             repaid += part;
         }
         return repaid;
     }
 
-    /** Oldest first. */
     private int[] of(Transfers.Entry hold) {
-        int head = headOf(hold.transfer().accountId());
-        int asset = hold.transfer().assetId();
-        return IntStream.iterate(byFamily.first(hash(head, asset)), row -> row != NONE, byFamily::next)
-                .filter(row -> get(check(row), HEAD) == head && get(row, ASSET) == asset)
-                .filter(row -> get(row, SEQUENCE) > hold.sequence() && get(row, REST) > 0)
-                .sorted()
-                .toArray();
+        return of(hold.transfer().accountId(), hold.transfer().assetId(), hold.sequence());
     }
 
-    private int headOf(int account) {
-        int parent = state.subAccounts.parentOf(account);
-        return parent == 0 ? account : parent;
+    /** Oldest first. */
+    private int[] of(int account, int asset, long afterSequence) {
+        int head = state.subAccounts.headOf(account);
+        return IntStream.iterate(byFamily.first(hash(head, asset)), row -> row != NONE, byFamily::next)
+                .filter(row -> get(check(row), HEAD) == head && get(row, ASSET) == asset)
+                .filter(row -> get(row, SEQUENCE) > afterSequence && get(row, REST) > 0)
+                .sorted()
+                .toArray();
     }
 
     @Override

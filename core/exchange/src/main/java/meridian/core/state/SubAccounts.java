@@ -37,6 +37,12 @@ public final class SubAccounts extends DenseTable {
         return exists(account) ? getInt(account, PARENT) : 0;
     }
 
+    /** Its parent, or itself if it has none. */
+    public int headOf(int account) {
+        int parent = parentOf(account);
+        return parent == 0 ? account : parent;
+    }
+
     public IntStream of(int parent) {
         int newest = exists(parent) && !is(parent, PARENT) ? getInt(parent, NEXT) : 0;
         return IntStream.iterate(newest, account -> account != 0, account -> getInt(check(account), NEXT));

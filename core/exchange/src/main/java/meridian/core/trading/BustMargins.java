@@ -18,8 +18,8 @@ import meridian.protocol.sbe.Side;
 final class BustMargins {
     /**
      * @param gain in equity, which may be negative
-     * @param toFees what it repays of earlier payments, out of the gain
-     * @param toFund likewise of its shortfalls
+     * @param toFees what it repays for earlier corrections, out of the gain
+     * @param toFund likewise for shortfalls
      * @param lack what it needs after those and the top-up
      */
     record Effect(long gain, long toFees, long toFund, long topUp, long lack) {
@@ -71,8 +71,11 @@ final class BustMargins {
         return held > 0 && held + position.open(side) > choices.mostExposure(account, perpetual);
     }
 
-    /** @param money what the account gets for that change of its position */
-    Effect of(Instrument perpetual, int id, long change, long money, long executionId) {
+    /**
+     * @param money what the account gets for that change of its position
+     * @param ofRelative on the other side, if that is of the same family and so has the same debts
+     */
+    Effect of(Instrument perpetual, int id, long change, long money, long executionId, Effect ofRelative) {
         int pool = choices.poolOf(account.moveTo(id), perpetual.id());
         Totals now = new Totals();
         if (pool != NONE) {
@@ -87,8 +90,8 @@ final class BustMargins {
             long topUp = pool == CROSS ? 0 : Math.min(lack, margin.available(account));
             return new Effect(gain, 0, 0, topUp, lack - topUp);
         }
-        long toFees = Math.min(Math.max(0, gain), state.losses.toFees(id, Assets.MARGIN_ASSET));
-        long owedToFund = pool == NONE ? 0 : state.losses.toFund(id, pool, executionId);
+        long toFees = Math.min(Math.max(0, gain), state.debts.total(id, Assets.MARGIN_ASSET) - ofRelative.toFees());
+        long owedToFund = state.losses.since(id, executionId) - ofRelative.toFund();
         long toFund = Math.min(Math.max(0, gain) - toFees, owedToFund);
         long kept = gain - toFees - toFund;
         long before = pool == CROSS ? position.exposure() : Math.abs(position.size());

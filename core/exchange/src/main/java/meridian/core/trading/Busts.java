@@ -89,36 +89,42 @@ public final class Busts {
 
     /** The buyer, and then the seller. */
     public List<Party> parties(Instrument book, BustTradeDecoder trade) {
-        Party buyer = party(book, trade, Side.Sell, List.of());
-        return List.of(buyer, party(book, trade, Side.Buy, buyer.repayment.gathered()));
+        Party buyer = party(book, trade, Side.Sell, null);
+        return List.of(buyer, party(book, trade, Side.Buy, areRelatives(trade) ? buyer : null));
     }
 
-    /** The venue may forgive what a bust takes. More than that would be margin, which is the account's to withdraw once the position has gone. */
-    public RejectReason checkIsNoGift(Instrument book, List<Party> parties, Breach breach) {
+    /**
+     * The venue may forgive what a bust takes from a customer, which between relatives is nothing. More than that would be margin, which
+     * the account could withdraw once the position had gone.
+     */
+    public RejectReason checkIsNoGift(Instrument book, BustTradeDecoder trade, List<Party> parties, Breach breach) {
         for (Party party : parties) {
-            long taken = Math.max(0, -party.effect.gain());
-            if (book.isPerpetual() && state.version.active() >= 7 && party.repayment.loss() > taken) {
-                return breach.of(
-                        RejectReason.InsufficientMargin, party.repayment.accountId(), taken, party.repayment.loss());
+            long payment = party.repayment.loss();
+            long taken = areRelatives(trade) ? 0 : book.isPerpetual() ? Math.max(0, -party.effect.gain()) : payment;
+            if (state.version.active() >= 7 && payment > taken) {
+                return breach.of(RejectReason.InsufficientMargin, party.repayment.accountId(), taken, payment);
             }
         }
         return null;
     }
 
     public void carryOut(Instrument book, BustTradeDecoder trade, List<Party> parties) {
-        long buyersDebt = state.losses.toFees(trade.buyerId(), book.quoteAsset());
-        long sellersDebt = book.isPerpetual() ? 0 : state.losses.toFees(trade.sellerId(), book.baseAsset());
         parties.forEach(party -> moveMoney(book, trade, party));
         settlement.begin(book, trade.price(), trade.quantity(), trade.notional());
         undo(book, parties.get(0), Side.Sell, trade.buyerFee());
         undo(book, parties.get(1), Side.Buy, trade.sellerFee());
         if (!book.isPerpetual()) {
-            repay(trade, trade.buyerId(), book.quoteAsset(), Math.min(buyersDebt, toBuyer(trade)));
-            repay(trade, trade.sellerId(), book.baseAsset(), Math.min(sellersDebt, book.baseAtoms(trade.quantity())));
+            repay(trade, trade.buyerId(), book.quoteAsset(), toBuyer(trade));
+            repay(trade, trade.sellerId(), book.baseAsset(), book.baseAtoms(trade.quantity()));
         }
     }
 
-    private Party party(Instrument book, BustTradeDecoder trade, Side side, List<Gathering.Part> promised) {
+    private boolean areRelatives(BustTradeDecoder trade) {
+        return state.subAccounts.headOf(trade.buyerId()) == state.subAccounts.headOf(trade.sellerId());
+    }
+
+    /** @param relative the other side, if that has been worked out and is of the same family. Otherwise null */
+    private Party party(Instrument book, BustTradeDecoder trade, Side side, Party relative) {
         boolean isBuyer = side == Side.Sell;
         int id = isBuyer ? trade.buyerId() : trade.sellerId();
         int otherSide = isBuyer ? trade.sellerId() : trade.buyerId();
@@ -127,13 +133,20 @@ public final class Busts {
         BustMargins.Effect effect = BustMargins.Effect.NOTHING;
         long lack;
         if (book.isPerpetual()) {
-            effect = margins.of(book, id, book.side(side).signed(trade.quantity()), money, trade.executionId());
+            effect = margins.of(
+                    book,
+                    id,
+                    book.side(side).signed(trade.quantity()),
+                    money,
+                    trade.executionId(),
+                    relative == null ? BustMargins.Effect.NOTHING : relative.effect);
             lack = effect.lack();
         } else {
             long given = isBuyer ? book.baseAtoms(trade.quantity()) : -money;
             lack = Math.max(0, given - margin.toGiveBack(account.moveTo(id), asset));
         }
-        List<Gathering.Part> parts = gathering.fromRelatives(id, otherSide, asset, lack, promised);
+        List<Gathering.Part> promised = relative == null ? List.of() : relative.repayment.gathered();
+        List<Gathering.Part> parts = gathering.find(id, otherSide, book.id(), asset, lack, promised);
         return new Party(
                 new Repayment(id, otherSide, asset, lack - Gathering.sum(parts), effect.topUp(), parts), effect);
     }
@@ -154,7 +167,7 @@ public final class Busts {
         repay(trade, id, MARGIN_ASSET, party.effect.toFees());
         long toFund = party.effect.toFund();
         if (toFund > 0) {
-            state.losses.addToFund(id, pool, -toFund);
+            state.losses.note(id, -toFund);
             state.venue.addInsurance(toFund);
             updates.credit(account, MARGIN_ASSET, -toFund, ChangeCause.InsurancePayment, AccountUpdates.NO_REFERENCE);
         }
@@ -165,12 +178,16 @@ public final class Busts {
 
     private void pay(BustTradeDecoder trade, int id, int asset, long amount) {
         state.assets.addFees(asset, -amount);
-        state.losses.addToFees(id, asset, amount);
+        if (amount > 0 && state.version.finalised() >= 7) {
+            state.debts.add(id, asset, amount);
+        }
         updates.credit(account.moveTo(id), asset, amount, ChangeCause.Bust, trade.executionId());
     }
 
-    private void repay(BustTradeDecoder trade, int id, int asset, long amount) {
+    private void repay(BustTradeDecoder trade, int id, int asset, long most) {
+        long amount = Math.min(most, state.debts.total(id, asset));
         if (amount > 0) {
+            state.debts.repay(id, asset, amount);
             pay(trade, id, asset, -amount);
         }
     }

@@ -87,6 +87,11 @@ final class Closeout {
         conceded += ticket.instrument().up(Math.abs(price - ticket.instrument().referencePrice()), quantity);
     }
 
+    /** What counterparties have given up for it so far. */
+    long conceded() {
+        return conceded;
+    }
+
     boolean isUrgent() {
         return totals().isUrgent();
     }

@@ -58,9 +58,13 @@ final class ClosingBudgets {
 
     /** As it would be if the cross pool had no orders. */
     long withoutOrders(Ticket close, long quantity) {
+        return of(close, quantity, alone(close), Math.abs(close.position.size()));
+    }
+
+    Totals alone(Ticket close) {
         Totals alone = margin.ofPositionsAlone(close.account, close.pool());
         alone.setCash(close.cash() + close.holds());
-        return of(close, quantity, alone, Math.abs(close.position.size()));
+        return alone;
     }
 
     private long of(Ticket close, long quantity, Totals pool, long exposure) {

@@ -17,9 +17,14 @@ import meridian.protocol.sbe.RejectReason;
 /** Finds the money that a customer has put elsewhere, so that the venue does not pay for a correction in its place. */
 public final class Gathering {
     /** What one pool of one account gives. */
-    public record Part(int accountId, int pool, int asset, long amount) {}
+    public record Part(int accountId, int pool, int asset, long amount) {
+        private boolean hasSameSource(Part other) {
+            return accountId == other.accountId && pool == other.pool && asset == other.asset;
+        }
+    }
 
     private static final int NOBODY = 0;
+    private static final int NO_BOOK = 0;
 
     private final State state;
     private final MarginChoices choices;
@@ -37,26 +42,41 @@ public final class Gathering {
 
     public Repayment forReversal(int accountId, int asset, long amount) {
         long lack = Math.max(0, amount - margin.toGiveBack(account.moveTo(accountId), asset));
-        List<Part> parts = fromRelatives(accountId, NOBODY, asset, lack, List.of());
-        if (asset == MARGIN_ASSET && state.version.active() >= 7) {
-            family(accountId, NOBODY).forEach(id -> addPools(id, lack, parts));
-        }
+        List<Part> parts = find(accountId, NOBODY, NO_BOOK, asset, lack, List.of());
         return new Repayment(accountId, NOBODY, asset, lack - sum(parts), 0, parts);
     }
 
-    /** @param promised what the other side of the bust is to get from the same relatives */
-    List<Part> fromRelatives(int accountId, int otherSide, int asset, long lack, List<Part> promised) {
+    /**
+     * Up to that lack, from the account's relatives and then from the family's isolated pools.
+     *
+     * @param bustedBook on which the account's own pool gives nothing
+     * @param promised what the other side of the bust is to get from the same relatives
+     */
+    List<Part> find(int accountId, int otherSide, int bustedBook, int asset, long lack, List<Part> promised) {
         List<Part> parts = new ArrayList<>();
-        if (state.version.active() >= 7 && lack > 0) {
-            family(accountId, otherSide)
-                    .filter(id -> id != accountId && isPriced(id, asset))
-                    .forEach(id -> {
-                        long taken = sum(promised.stream()
-                                .filter(part -> part.accountId() == id && part.asset() == asset)
-                                .toList());
-                        long free = margin.toGiveBack(account.moveTo(id), asset) - taken;
-                        add(parts, new Part(id, CROSS, asset, Math.min(free, lack - sum(parts))));
-                    });
+        if (state.version.active() < 7 || lack == 0) {
+            return parts;
+        }
+        int[] family =
+                family(accountId, otherSide).filter(id -> isPriced(id, asset)).toArray();
+        List<Part> offers = new ArrayList<>();
+        for (int id : family) {
+            if (id != accountId) {
+                offers.add(new Part(id, CROSS, asset, margin.toGiveBack(account.moveTo(id), asset)));
+            }
+        }
+        for (int id : family) {
+            if (asset == MARGIN_ASSET && choices.hasAny(id)) {
+                addPools(id, id == accountId ? bustedBook : NO_BOOK, offers);
+            }
+        }
+        for (Part offer : offers) {
+            long left = offer.amount()
+                    - sum(promised.stream().filter(offer::hasSameSource).toList());
+            long amount = Math.min(left, lack - sum(parts));
+            if (amount > 0) {
+                parts.add(new Part(offer.accountId(), offer.pool(), asset, amount));
+            }
         }
         return parts;
     }
@@ -100,24 +120,14 @@ public final class Gathering {
         return parts.stream().mapToLong(Part::amount).sum();
     }
 
-    private void addPools(int id, long lack, List<Part> parts) {
-        if (!choices.hasAny(id) || !isPriced(id, MARGIN_ASSET)) {
-            return;
-        }
+    private void addPools(int id, int exceptBook, List<Part> offers) {
         for (int book = state.positions.nextId(id, 0); book != 0; book = state.positions.nextId(id, book)) {
             Instrument perpetual = state.instruments.listed(book);
             int pool = choices.poolOf(id, book);
-            if (pool != CROSS && perpetual.trustsIndex(state.venue.nowNanos())) {
-                long beyondListed = choices.cash(pool)
-                        - margin.isolated.own.of(id, perpetual, pool, 0).fullMargin();
-                add(parts, new Part(id, pool, MARGIN_ASSET, Math.min(beyondListed, lack - sum(parts))));
+            if (pool != CROSS && book != exceptBook && perpetual.trustsIndex(state.venue.nowNanos())) {
+                long listed = margin.isolated.own.of(id, perpetual, pool, 0).fullMargin();
+                offers.add(new Part(id, pool, MARGIN_ASSET, choices.cash(pool) - listed));
             }
-        }
-    }
-
-    private static void add(List<Part> parts, Part part) {
-        if (part.amount() > 0) {
-            parts.add(part);
         }
     }
 
@@ -126,8 +136,7 @@ public final class Gathering {
     }
 
     private IntStream family(int accountId, int otherSide) {
-        int parent = state.subAccounts.parentOf(accountId);
-        int head = parent == 0 ? accountId : parent;
+        int head = state.subAccounts.headOf(accountId);
         int funds = state.backstops.account(Backstops.FUND_ROW);
         return IntStream.concat(IntStream.of(head), state.subAccounts.of(head))
                 .filter(id -> id == accountId || (id != otherSide && id != funds))

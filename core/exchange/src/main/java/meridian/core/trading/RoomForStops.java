@@ -22,18 +22,24 @@ final class RoomForStops {
     }
 
     /**
-     * Whether the book has more for the stop within that aim, if the pool had no orders.
+     * Whether the stop would close more within that aim if the pool had no orders, at once or by resting there.
      *
-     * @param hasPassed whether the stop could go ahead at its present price
+     * @param hasPassed whether it could go ahead as it now is
+     * @param wasToRest whether it would have rested, had it had the margin
      */
-    boolean wouldHelp(Ticket stop, long aim, boolean hasPassed) {
+    boolean wouldHelp(Ticket stop, long aim, boolean hasPassed, boolean wasToRest) {
         Order order = stop.order;
         BookSide side = stop.side();
         work = 0;
         long budget = budgets.withoutOrders(stop, order.open());
-        return budget != ClosingBudgets.NOTHING
-                && filling(stop, side.lessAggressive(aim, Risk.priceWithin(budget, side, order.open())))
-                        > (hasPassed ? filling(stop, order.price()) : 0);
+        if (budget == ClosingBudgets.NOTHING) {
+            return false;
+        }
+        long reachable = filling(stop, side.lessAggressive(aim, Risk.priceWithin(budget, side, order.open())));
+        long hold = Risk.hold(side, aim, Risk.reservedMark(stop, aim, true), order.open());
+        boolean couldRest =
+                wasToRest && hold <= budget && hold <= budgets.alone(stop).aboveMaintenance();
+        return (couldRest ? order.open() : reachable) > (hasPassed ? filling(stop, order.price()) : 0);
     }
 
     /** Returns how many orders it has cancelled. */

@@ -42,7 +42,7 @@ public final class Shortfalls {
             return 0;
         }
         moveToFund(account, pool, -shortfall, ChangeCause.InsurancePayment);
-        state.losses.addToFund(account.id(), pool, shortfall);
+        state.losses.note(account.id(), shortfall);
         if (pool == CROSS) {
             state.losses.setEarmark(account.id(), 0);
         }

@@ -117,9 +117,10 @@ final class StopReleases implements FollowUp {
             return;
         }
         long aim = order.price() == 0 ? ticket.side().bandEdge() : order.price();
+        boolean wasToRest = order.mayRest();
         RejectReason refusal = protects ? checkAtWhatItCanAfford() : check();
-        if (protects && fallsShortOf(aim, refusal)) {
-            boolean needsRoom = room.wouldHelp(ticket, aim, refusal == null);
+        if (protects && fallsShortOf(aim, wasToRest, refusal)) {
+            boolean needsRoom = room.wouldHelp(ticket, aim, refusal == null, wasToRest);
             work += room.workOfWalks();
             if (needsRoom) {
                 displaced.keep(); // Those that were set aside may be among the orders that go.
@@ -186,8 +187,9 @@ final class StopReleases implements FollowUp {
     }
 
     /** An isolated position's orders have a margin of their own, and so never hold it back. */
-    private boolean fallsShortOf(long aim, RejectReason refusal) {
-        return (refusal == null ? order.price() != aim : refusal == RejectReason.InsufficientMargin)
+    private boolean fallsShortOf(long aim, boolean wasToRest, RejectReason refusal) {
+        boolean isCut = order.price() != aim || order.mayRest() != wasToRest;
+        return (refusal == null ? isCut : refusal == RejectReason.InsufficientMargin)
                 && !ticket.isIsolated()
                 && Risk.isClosing(ticket.position, ticket.side(), order.open());
     }
