@@ -25,3 +25,5 @@ At load averages over 200, a node of `DurabilityTest` once never became ready, a
 Three more checks each failed once beside other work, and passed afterwards with no fix. The outsider reported `rejected-in-calm`, an order waited 3.1 s on a full link, and no outcome came for 8 s after a relay was cut off.
 
 [Journal 1340](../1340-tests-that-failed-by-chance.md) and [journal 1481](../1481-more-tests-that-failed-by-chance.md) trace and mend later failures of this kind.
+
+[Journal 1591](../1591-tests-on-withheld-processors.md) repeats such failures of the sequencers' tests by withholding processors, and mends their one cause. The tests of whole venues have not been searched in that way.
