@@ -43,8 +43,10 @@ final class CandleTopic extends Topic {
         this.venue = venue;
         this.intervalName = intervalName;
         interval = Interval.named(intervalName);
+        venue.history().requireCurrent();
         trades = book.followTrades();
-        tradedNanos = venue.markets().venueNanos();
+        // This server's idea of venue time can be earlier than a trade that the book has had already.
+        tradedNanos = Math.max(venue.markets().venueNanos(), book.view(1).timeNanos());
         begin(interval.start(Documents.millis(tradedNanos), 0));
     }
 
@@ -55,6 +57,7 @@ final class CandleTopic extends Topic {
 
     @Override
     String news() {
+        venue.history().requireCurrent();
         trades.get().forEach(trade -> tradedNanos = Math.max(tradedNanos, trade.timeNanos()));
         if (reading == null && isDue()) {
             long fromNanos = minuteNanos;
