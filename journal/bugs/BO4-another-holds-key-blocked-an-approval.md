@@ -16,10 +16,12 @@ A hold's key was not checked for the reserved forms, and any conflict was taken 
 
 Such a key gets 400. A withdrawal counts as decided only if the transfer under its `end:` reference has the contents of a decision.
 
+Once cluster version 7 is final, [the core](../../docs/rules/transfers.md#the-steps-of-a-hold) keeps a step's reference for its hold. It also keeps its number, which a customer could give in digits, and lets no lookalike hold it up.
+
 ## Cost
 
 A hold's key can no longer begin with `hold:`.
 
 ## Test
 
-`BackOfficeTest.noOtherTransferTakesTheReferenceOfAHoldsStep`.
+`BackOfficeTest.noOtherTransferTakesTheReferenceOfAHoldsStep` and `BackOfficeTransfersTest.noOtherTransferTakesOrResemblesAStep`.

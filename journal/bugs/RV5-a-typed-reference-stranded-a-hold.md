@@ -16,10 +16,12 @@ Only the API and the files refused those forms.
 
 The commands refuse them too, and a foreign transfer no longer counts as a decision.
 
+Once cluster version 7 is final, [the core](../../docs/rules/transfers.md#the-steps-of-a-hold) keeps a step's reference for its hold. It also keeps its number, which a customer could give in digits, and lets no lookalike hold it up.
+
 ## Cost
 
 A hold that was stranded before this release now shows as `held`, but stays stranded. Its money must be moved by hand.
 
 ## Test
 
-`BackOfficeTest.noOtherTransferTakesTheReferenceOfAHoldsStep`.
+`BackOfficeTest.noOtherTransferTakesTheReferenceOfAHoldsStep` and `BackOfficeTransfersTest.noOtherTransferTakesOrResemblesAStep`.

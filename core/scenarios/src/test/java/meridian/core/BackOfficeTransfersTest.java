@@ -19,6 +19,7 @@ import meridian.protocol.sbe.WithdrawEncoder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fee balance begins with $5,000, and Alice with nothing. */
 class BackOfficeTransfersTest {
@@ -60,16 +61,7 @@ class BackOfficeTransfersTest {
         exchange.expectOperator("rejected: AlreadyRefused 0");
         reverse("wire-1");
         exchange.expectOperator("rejected: AlreadyRefused 0");
-        send.write(new BustTradeEncoder()::wrapAndApplyHeader)
-                .executionId(1)
-                .instrumentId((short) SPOT)
-                .price(100)
-                .quantity(1)
-                .notional(100)
-                .buyerId(bob.account())
-                .sellerId(alice.account())
-                .unless(CLOSED);
-        send.request(Sender.OPERATOR);
+        bust(bob);
         exchange.expectOperator("rejected: AlreadyRefused 0");
 
         unless = CLOSED + 1;
@@ -170,6 +162,20 @@ class BackOfficeTransfersTest {
         assertThat(fees()).isEqualTo(FEES);
     }
 
+    @Test
+    @ExpectedToFail(value = "RV4: a bust leaves no debt", withExceptions = AssertionError.class)
+    void orHasHiddenATradesProceedsFromItsBust() {
+        Trader bob = exchange.trader(SPOT, 1_000);
+        alice.sells(1).at(100);
+        bob.buys(1).at(100);
+        hold(alice.account(), 100, "w1");
+        bust(bob);
+
+        deposit(alice.account(), 100, end("w1"));
+
+        assertThat(fees()).isEqualTo(FEES);
+    }
+
     /** Staff may have recovered that loss from the owner. */
     @Test
     void aLaterHoldIsLeftAlone() {
@@ -251,6 +257,19 @@ class BackOfficeTransfersTest {
                 .assetId((short) DOLLARS)
                 .amount(amount)
                 .referenceText(text)
+                .unless(unless);
+        send.request(Sender.OPERATOR);
+    }
+
+    private void bust(Trader buyer) {
+        send.write(new BustTradeEncoder()::wrapAndApplyHeader)
+                .executionId(1)
+                .instrumentId((short) SPOT)
+                .price(100)
+                .quantity(1)
+                .notional(100)
+                .buyerId(buyer.account())
+                .sellerId(alice.account())
                 .unless(unless);
         send.request(Sender.OPERATOR);
     }

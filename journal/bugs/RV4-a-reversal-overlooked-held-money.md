@@ -1,0 +1,27 @@
+# RV4: A reversal overlooked held money
+
+Status: fixed for reversals once cluster version 7 is final.
+
+Found by: a model's review of release 0.6.0, from reading. A script then showed it.
+
+## How it showed
+
+A customer deposited 1,000 and had it held for a withdrawal. The venue paid the whole reversal, and the cancel gave the customer the 1,000.
+
+## Cause
+
+Held money has left its account, and the core knew nothing of what became of it.
+
+## Fix
+
+A reversal's loss is remembered as a debt. A withdrawal that was held before it cannot be approved, and its cancel repays the fee balance. That also covers holds from before the upgrade. [Journal 1641](../1641-final-refusals-and-held-money.md) has the design, and [the rules for corrections](../../docs/rules/corrections.md#gathering) cover sub-accounts.
+
+A bust leaves no such debt, so a held withdrawal still hides the gain of a trade from its bust.
+
+## Cost
+
+96 bytes of state for each loss and each repayment. The fee balance must bear the loss until the cancel.
+
+## Test
+
+`BackOfficeTransfersTest.heldMoneyCannotLeaveUntilItHasRepaidAReversalsLoss` and `BackOfficeTest.aCancelledHoldRepaysWhatItHasHiddenFromAReversal`.
