@@ -10,6 +10,7 @@ import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.net.Network;
 import meridian.protocol.links.Confirmation;
+import meridian.stream.PromotionFence;
 import meridian.stream.block.Block;
 import meridian.stream.block.Timelines;
 import meridian.stream.log.StreamLog;
@@ -44,6 +45,7 @@ final class Upstream implements Standing, AutoCloseable {
     private final RelayTimelines table;
     private final LastVoters lastVoters;
     private final Recollection recollection;
+    private final PromotionFence fence;
     private final long startedNanos;
     private final boolean isRoot;
     private final Quorum sequencers;
@@ -70,7 +72,8 @@ final class Upstream implements Standing, AutoCloseable {
     private volatile long head;
     private volatile String noMajority;
 
-    Upstream(Node node, Network network, StreamLog log, Recollection recollection) {
+    Upstream(Node node, Network network, StreamLog log, Recollection recollection, PromotionFence fence) {
+        this.fence = fence;
         RelayTree place = RelayTree.placeOf(node.config(), node.site().nodes(NodeRole.RELAY));
         this.node = node;
         this.log = log;
@@ -81,7 +84,7 @@ final class Upstream implements Standing, AutoCloseable {
         this.sequencers = new Quorum(node, network);
         this.withinSite = feederOf(network, Stream.concat(place.upstream().stream(), place.others().stream()));
         this.acrossSites =
-                isRoot && node.cluster().hasStandby() && !node.cluster().hasArbiter()
+                isRoot && node.cluster().hasStandby() && !node.cluster().bothSitesVote()
                         ? feederOf(
                                 network,
                                 place.acrossSites(node.config(), node.cluster().nodes(NodeRole.RELAY)).stream()
@@ -211,6 +214,7 @@ final class Upstream implements Standing, AutoCloseable {
             return;
         }
         plannedNanos = nowNanos;
+        fence.review(nowNanos);
         chooseRelays();
         reviewTimelines(nowNanos);
         skipWhatIsGone(nowNanos);
@@ -242,7 +246,7 @@ final class Upstream implements Standing, AutoCloseable {
         return firstHead;
     }
 
-    /** A standby's roots are children of the other site's relays, so they add nothing to the sequencers' work. With an arbiter, its own sequencers have the stream. */
+    /** A standby's roots are children of the other site's relays, so they add nothing to the sequencers' work. If both sites vote, its own sequencers have the stream. */
     private void chooseRelays() {
         Feeder wanted = node.standsBy() ? acrossSites : withinSite;
         if (wanted != relays) {
@@ -309,6 +313,11 @@ final class Upstream implements Standing, AutoCloseable {
     @Override
     public boolean mayHaveForgotten() {
         return recollection.isInDoubt();
+    }
+
+    @Override
+    public boolean isFenced() {
+        return fence.shutsOut(table.get().promotions());
     }
 
     @Override

@@ -213,6 +213,9 @@ final class Corrections {
                     RejectReason.PositionLimit);
         }
         if (position.isIsolated()) {
+            require(
+                    position.plain(Side.Buy) <= Math.max(0, -size) && position.plain(Side.Sell) <= Math.max(0, size),
+                    RejectReason.OrdersOpen);
             venue.leverages.checkMemory(account, position);
         }
         Pool pool = position.pool();
@@ -236,6 +239,9 @@ final class Corrections {
                                 equity - pool.maintenance(),
                                 gain,
                                 position.maintenanceMargin(after) - position.maintenanceMargin(before))));
+        if (size == 0 && pool.positions() == 1) {
+            lack = Math.max(lack, -(equity + gain));
+        }
         long topUp = 0;
         if (position.isIsolated()) {
             long atChosenRate =
