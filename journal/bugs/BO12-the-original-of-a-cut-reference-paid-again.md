@@ -14,13 +14,13 @@ The core remembers a long number's cut form, but never looks for a transfer that
 
 ## Fix
 
-The sender looks, since it can tell those cases apart (`SpreadsheetCopies`). A file passes over earlier transfers that are its own rows, and the API over those of its own session. The same check covers rounding to 15 digits, and `1001.10` for `1001.1`.
+Files and commands look for it themselves (`SpreadsheetCopies`), and a file passes over its own rows. The same check covers rounding to 15 digits, and `1001.10` for `1001.1`.
 
-A program that speaks the protocol itself has no such check. The rest is in [U20](U20-a-spreadsheets-reference-paid-again.md).
+The API has no such check, since it paid twice with one ([CD1](CD1-a-second-server-refused-what-the-first-then-booked.md)). Nor has a program that speaks the protocol itself. The rest is in [U20](U20-a-spreadsheets-reference-paid-again.md).
 
 ## Cost
 
-Up to two queries for a transfer whose reference has over 15 digits, and up to four for one with a fraction. Two equal transfers to one account whose long numbers differ only after the fifteenth digit are held up, if the first ends in zeros and they come from different files or sessions.
+Up to two queries for a deposit whose reference has over 15 digits, or 5 or 50 if it may be a rounded one of 16 or 17. A fraction takes up to four, and a withdrawal twice as many. Two equal transfers to one account whose long numbers differ only after the fifteenth digit are held up, if the first ends in zeros and they come from different files or commands.
 
 ## Test
 

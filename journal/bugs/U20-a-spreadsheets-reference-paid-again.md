@@ -40,4 +40,4 @@ The venue could demand such a form, or check digits. That would refuse banks' ow
 
 It is a wrong result all the same, so `TransfersTest.soIsOneThatItTookForAFormula` is expected to fail again. For release 0.6.0 it had been turned into a test that asserted the second payment.
 
-[BO12](BO12-the-original-of-a-cut-reference-paid-again.md) mended the copy that comes before its original. Still paid twice are a formula's result, a time without its seconds, a month in another language, a year of one digit as in `10-5-7`, and a copy that was rounded up to 15 digits and comes after its original.
+[BO12](BO12-the-original-of-a-cut-reference-paid-again.md) mended the copy that comes before its original. Still paid twice are a formula's result, a time without its seconds, a month in another language, a year of one digit as in `10-5-7`, a copy of over 17 digits that was rounded up and comes after its original, and an original that comes by the API after its copy.

@@ -365,17 +365,23 @@ class BackOfficeTest {
         assertThat(Shell.on(cluster.directory(), "deposit " + account + " 5 USD --reference 2027010800004711")
                         .output())
                 .contains("nothing was moved");
-        assertThat(first.post("/deposits", "2027010800004711", money(account, "5"))
-                        .status())
-                .isEqualTo(409);
         assertThat(balance(account)).isEqualByComparingTo("6");
 
         String counter = HEADER + row + "2027010800004720\n" + row + "2027010800004721";
         assertThat(load("transfers", counter).output()).contains("booked: 2.");
         assertThat(load("transfers", counter).output()).contains("before: 2.");
-        assertThat(List.of("2027010800004730", "2027010800004731"))
-                .allMatch(
-                        key -> first.post("/deposits", key, money(account, "5")).status() == 201);
+        first.post("/deposits", "2027010800004730", money(account, "5"));
+        assertThat(second.post("/deposits", "2027010800004731", money(account, "5"))
+                        .status())
+                .isEqualTo(201);
+
+        load("transfers", HEADER + row + "2027010800004746");
+        assertThat(load("transfers", HEADER + row + "2027010800004750").output())
+                .contains("Refused: 1.");
+        first.post("/withdrawals", "2027010800004760", money(account, "5"));
+        assertThat(load("transfers", HEADER + row.replace("deposit", "withdrawal") + "2027010800004763")
+                        .output())
+                .contains("Refused: 1.");
     }
 
     @Test

@@ -15,7 +15,6 @@ import meridian.client.query.SessionTerms;
 import meridian.operator.OperatorException;
 import meridian.operator.cluster.Await;
 import meridian.operator.venue.Venue;
-import meridian.protocol.ReferenceText;
 import meridian.protocol.sbe.RejectReason;
 
 /** Sends many changes in their order, and keeps count of what has come of them. */
@@ -52,17 +51,16 @@ public final class Load {
 
     /** Refuses the transfers that have been made under a reference which the venue would not recognise, and returns the other rows. */
     public List<Row> withoutRepeats(QueryClient client, List<Row> rows) {
-        Set<Long> inFile = new HashSet<>();
+        Set<String> inFile = new HashSet<>();
         for (Row row : rows) {
             if (row.change() instanceof Booking booking) {
-                inFile.add(ReferenceText.number(booking.reference()));
+                inFile.add(booking.reference());
             }
         }
         for (Row row : rows) {
             if (row.change() instanceof Booking booking) {
                 Withdrawals.objectionTo(client, booking)
-                        .or(() -> SpreadsheetCopies.objectionTo(
-                                client, booking, earlier -> inFile.contains(earlier.reference())))
+                        .or(() -> SpreadsheetCopies.objectionTo(client, booking, inFile::contains))
                         .ifPresent(why -> refusals.put(row.number(), why));
             }
         }

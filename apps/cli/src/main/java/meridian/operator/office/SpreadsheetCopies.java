@@ -10,13 +10,13 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.client.query.QueryClient;
-import meridian.client.query.Transfer;
 import meridian.protocol.ReferenceText;
-import meridian.protocol.sbe.RejectReason;
+import meridian.protocol.sbe.TransferKind;
 
 /**
  * Finds a transfer that was booked from a spreadsheet's copy of a file, before the original came. The venue cannot refuse the original
- * itself, since a counter's 4711 after its 4710 looks the same. Only the sender can tell that both are its own.
+ * itself, since a counter's 4711 after its 4710 looks the same. A file shows when both are its own. The API makes no such check, since
+ * a program does not cut its references, and its copies at several servers must all get the same answer.
  */
 public final class SpreadsheetCopies {
     private static final int KEPT_DIGITS = 15;
@@ -26,12 +26,13 @@ public final class SpreadsheetCopies {
 
     private SpreadsheetCopies() {}
 
-    /** The other texts as which a spreadsheet saves that number. */
+    /** The other texts as which a spreadsheet saves that number, or that it saves as that number. */
     static List<String> formsOf(String reference) {
         Stream<BigDecimal> forms = Stream.empty();
         if (LONG_NUMBER.matcher(reference).matches()) {
             forms = Stream.of(RoundingMode.DOWN, RoundingMode.HALF_UP)
                     .map(mode -> new BigDecimal(reference, new MathContext(KEPT_DIGITS, mode)));
+            forms = Stream.concat(forms, roundedUpTo(reference));
         } else if (FRACTION.matcher(reference).matches()) {
             BigDecimal shortest = new BigDecimal(reference).stripTrailingZeros();
             forms = IntStream.rangeClosed(0, MOST_PADDING)
@@ -43,32 +44,36 @@ public final class SpreadsheetCopies {
                 .toList();
     }
 
+    /** The venue itself knows a copy that was cut. Those of longer numbers would be too many to ask for. */
+    private static Stream<BigDecimal> roundedUpTo(String reference) {
+        BigDecimal copy = new BigDecimal(reference);
+        int lostDigits = copy.precision() - KEPT_DIGITS;
+        if (lostDigits < 1 || lostDigits > 2 || !reference.endsWith("0".repeat(lostDigits))) {
+            return Stream.empty();
+        }
+        return IntStream.rangeClosed(1, lostDigits == 1 ? 5 : 50)
+                .mapToObj(below -> copy.subtract(BigDecimal.valueOf(below)));
+    }
+
     public static boolean mayExistOf(Booking booking) {
         return !formsOf(booking.reference()).isEmpty();
     }
 
-    /** A program does not cut its own references. */
-    public static void requireNone(Errand errand, Booking booking) {
-        if (mayExistOf(booking)) {
-            errand.query(client -> objectionTo(client, booking, earlier -> earlier.sessionId() == errand.sessionId()))
-                    .ifPresent(why -> {
-                        throw new Refusal(409, RejectReason.SimilarReference.name(), why);
-                    });
-        }
-    }
-
-    /** @param isSendersOwn whether an earlier transfer is known to be another, as one of the same file is */
-    public static Optional<String> objectionTo(QueryClient client, Booking booking, Predicate<Transfer> isSendersOwn) {
+    /** @param isInSameFile a reference that is, is known to be another transfer's */
+    public static Optional<String> objectionTo(QueryClient client, Booking booking, Predicate<String> isInSameFile) {
         for (String form : formsOf(booking.reference())) {
-            boolean isCopy = client.transfer(ReferenceText.number(form))
-                    .filter(booking::hasContentsOf)
-                    .filter(isSendersOwn.negate())
-                    .isPresent();
+            List<String> texts = booking.kind() == TransferKind.Withdrawal
+                    ? List.of(form, ReferenceText.HOLD + form)
+                    : List.of(form);
+            boolean isCopy = !isInSameFile.test(form)
+                    && texts.stream()
+                            .flatMap(text -> client.transfer(ReferenceText.number(text)).stream())
+                            .anyMatch(booking::hasContentsOf);
             if (isCopy
                     && client.transfer(ReferenceText.number(booking.reference()))
                             .isEmpty()) {
                 return Optional.of("nothing was moved: the same transfer has been carried out under '" + form
-                        + "', which is what a spreadsheet makes of '" + booking.reference()
+                        + "', which a spreadsheet does not tell from '" + booking.reference()
                         + "'. If this is a second one, put a word before its reference [SimilarReference]");
             }
         }

@@ -48,10 +48,6 @@ public record Withdrawals(int holdingAccountId) {
             return new HoldStep(step, accountId, reference).text();
         }
 
-        private Booking unheld() {
-            return new Booking(TransferKind.Withdrawal, accountId, asset, atoms, reference);
-        }
-
         private Booking refund() {
             return step(END, TransferKind.Deposit, accountId);
         }
@@ -71,10 +67,6 @@ public record Withdrawals(int holdingAccountId) {
     /** Returns false if it had been held before. It may have been decided since. */
     public boolean hold(Errand errand, Withdrawal withdrawal) {
         requireHoldingAccount(errand);
-        if (SpreadsheetCopies.mayExistOf(withdrawal.unheld())
-                && find(errand, withdrawal.debit().reference()).isEmpty()) {
-            SpreadsheetCopies.requireNone(errand, withdrawal.unheld());
-        }
         boolean isNew = debitUnlessClosed(errand, withdrawal.debit());
         try {
             park(errand, withdrawal);

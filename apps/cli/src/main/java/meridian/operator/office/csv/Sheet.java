@@ -225,9 +225,8 @@ public final class Sheet {
         return rows.stream().map(row -> strip(row.raw(name))).toList();
     }
 
-    boolean ignoresColumnAfter(String column) {
-        int next = columns.indexOf(column) + 1;
-        return next < columns.size() && !known.contains(columns.get(next));
+    boolean hasRow(Predicate<Cells> condition) {
+        return rows.stream().anyMatch(condition);
     }
 
     /** What is wrong with rows, by their numbers. */

@@ -29,7 +29,9 @@ public final class Sheets {
 
     private static final Pattern KIND = Pattern.compile("(?i)deposit|withdraw(al)?");
     private static final Pattern HAS_DIGIT = Pattern.compile("[0-9]");
-    private static final Pattern ENDS_IN_CENTS = Pattern.compile(".*,[0-9]{1,2}");
+
+    /** It shows that amounts have a point, and that the next column has numbers of its own. */
+    private static final Pattern POINT_AND_NUMBER = Pattern.compile("[0-9]+\\.[0-9]+,[0-9.]+");
 
     private Sheets() {}
 
@@ -56,16 +58,16 @@ public final class Sheets {
         List<String> columns = List.of("kind", "account", "amount", "asset", "reference");
         Sheet sheet = Sheet.read(file, columns, Set.copyOf(columns));
         sheet.refuseAboveHeader(Sheets::looksLikeATransfer);
-        List<String> amounts = sheet.column("amount");
-        DecimalMark mark = givenMark.orElseGet(() -> DecimalMark.of(amounts));
-        boolean hasPoints = mark == DecimalMark.POINT
-                && (givenMark.isPresent() || amounts.stream().anyMatch(text -> text.contains(".")));
+        DecimalMark mark = givenMark.orElseGet(() -> DecimalMark.of(sheet.column("amount")));
+        boolean hasNoDecimalComma = givenMark.equals(Optional.of(DecimalMark.POINT))
+                || sheet.hasRow(
+                        row -> POINT_AND_NUMBER.matcher(withNextCell(row)).matches());
         List<Load.Row> rows = new ArrayList<>();
         Map<String, Long> rowOfReference = new HashMap<>();
         Map<String, Asset> assets = new HashMap<>();
         sheet.forEach(row -> {
             Asset asset = assets.computeIfAbsent(row.text("asset"), catalogue::asset);
-            requireWholeAmount(sheet, row, hasPoints);
+            requireWholeAmount(row, hasNoDecimalComma);
             long atoms = Decimals.parse(mark.plain(row.text("amount")), asset.decimals());
             if (atoms == 0) {
                 throw new IllegalArgumentException("the amount is 0");
@@ -93,18 +95,18 @@ public final class Sheets {
     }
 
     /** A comma that is typed without quotes cuts an amount in two. If the row leaves out a last column, it has no cell too many. */
-    private static void requireWholeAmount(Sheet sheet, Sheet.Cells row, boolean hasPoints) {
-        String joined =
-                row.joinedAfter("amount").map(other -> other.text("amount")).orElse("");
-        boolean mayHaveDecimalComma = !hasPoints
-                && DecimalMark.COMMA.reads(joined)
-                && (sheet.ignoresColumnAfter("amount")
-                        || ENDS_IN_CENTS.matcher(joined).matches());
-        if (mayHaveDecimalComma || DecimalMark.POINT.reads(joined)) {
+    private static void requireWholeAmount(Sheet.Cells row, boolean hasNoDecimalComma) {
+        String joined = withNextCell(row);
+        if (DecimalMark.POINT.reads(joined) || (!hasNoDecimalComma && DecimalMark.COMMA.reads(joined))) {
             throw new IllegalArgumentException(
                     "the amount can be " + Sheet.quote(row.text("amount")) + " or, with the next cell, "
-                            + Sheet.quote(joined) + ". Write it with a decimal point and no comma, as in 2500.00");
+                            + Sheet.quote(joined) + ". Write it with a decimal point and no comma, as in 2500.00"
+                            + (DecimalMark.POINT.reads(joined) ? "" : ", or give --decimal point"));
         }
+    }
+
+    private static String withNextCell(Sheet.Cells row) {
+        return row.joinedAfter("amount").map(other -> other.text("amount")).orElse("");
     }
 
     /** A formula gives 0 for an empty cell. */

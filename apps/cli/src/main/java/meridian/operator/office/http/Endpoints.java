@@ -19,7 +19,6 @@ import meridian.operator.office.FinalRefusals;
 import meridian.operator.office.Members;
 import meridian.operator.office.NewAccount;
 import meridian.operator.office.Refusal;
-import meridian.operator.office.SpreadsheetCopies;
 import meridian.operator.office.Withdrawals;
 import meridian.operator.office.Withdrawals.Withdrawal;
 import meridian.operator.venue.Catalogue;
@@ -184,7 +183,6 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                 asset,
                 call.atomsOf(asset),
                 Withdrawals.requireNotReserved(call.idempotencyKey()));
-        SpreadsheetCopies.requireNone(call.errand(), deposit);
         return Reply.created(
                 call.errand().decide(deposit), money(deposit.reference(), accountId, asset, deposit.atoms()));
     }

@@ -113,7 +113,8 @@ class SheetsTest {
                 "kind,account,asset,reference,amount,note\ndeposit,11,USD,wire-1,2500,5",
                 "kind,account,asset,reference,amount,note,by\ndeposit,11,USD,wire-1,1,200,000",
                 "kind,account,asset,amount,reference,note\ndeposit,11,USD,2,500.50,wire-1",
-                "kind,account,asset,amount,reference,note\ndeposit,11,USD,2500,50,wire-1"
+                "kind,account,asset,amount,reference,note\ndeposit,11,USD,1,2534,wire-1",
+                "kind,account,asset,amount,reference,note\ndeposit,11,USD,2500,50,wire-1\ndeposit,11,USD,2.5,wire-2,rent"
             })
     void anAmountThatItsCommaHasCutInTwoIsNamed(String text) throws IOException {
         assertThat(transfers(text, Optional.empty()).sheet().faults().get(2L)).contains("with the next cell");
@@ -124,7 +125,7 @@ class SheetsTest {
             strings = {
                 "kind,account,asset,amount,reference\ndeposit,11,USD,2,500",
                 "kind,account,asset,amount,reference,note\ndeposit,11,USD,2,500,",
-                "kind,account,asset,amount,reference,note\ndeposit,11,USD,2,4711,rent",
+                "kind,account,asset,amount,reference,note\ndeposit,11,USD,2,4711,rent\ndeposit,11,USD,2.50,4712,rent",
                 "kind,account,asset,reference,amount,fee\ndeposit,11,USD,a,2,1\ndeposit,11,USD,b,2.50,1",
                 "kind;account;asset;reference;amount;fee\ndeposit;11;USD;a;2;500"
             })
