@@ -76,7 +76,7 @@ public abstract class FrontEnd implements Duty {
         others = new OtherFrontEnds(port, network, heartbeat);
         pace = new CyclePace(nowNanos);
         logins = new Logins(nowNanos);
-        replays = new Replays(replicas, port.replayed, nowNanos);
+        replays = new Replays(replicas::replay, port.replayed, nowNanos);
         listener = network.listenWithOthers(port.node.config().serviceAddress(port.role), port.wire, new Sockets());
     }
 

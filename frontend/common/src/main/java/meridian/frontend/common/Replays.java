@@ -8,8 +8,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import meridian.delivery.Replay;
-import meridian.delivery.ReplicaPair;
 import meridian.platform.Allowance;
 import meridian.platform.Miniature;
 import org.agrona.DirectBuffer;
@@ -44,7 +44,7 @@ final class Replays {
 
     private record Waiting(Replay wanted, Replay.Reader reader) {}
 
-    private final ReplicaPair replicas;
+    private final BiConsumer<Replay, Replay.Reader> replicas;
     private final AtomicLong replayed;
     private final Allowance allowance;
     /** Connections that have replays waiting. Each goes to the back when one of them has been asked for. */
@@ -55,6 +55,8 @@ final class Replays {
 
     private int messagesAsked;
     private int turnsTaken;
+    private long polledNanos;
+    private boolean hasWaited;
 
     /** Replays bring hundreds of megabytes a second, which would otherwise all be garbage. */
     private final Queue<MessageRun> spareRuns = new ArrayBlockingQueue<>(SPARE_RUNS);
@@ -109,13 +111,15 @@ final class Replays {
         }
     }
 
-    Replays(ReplicaPair replicas, AtomicLong replayed, long nowNanos) {
+    Replays(BiConsumer<Replay, Replay.Reader> replicas, AtomicLong replayed, long nowNanos) {
         this.replayed = replayed;
         this.replicas = replicas;
         allowance = new Allowance(BURST_NANOS, nowNanos);
     }
 
     int poll(long nowNanos) {
+        // A busy thread's cycle is far longer than a burst. Those who have waited through it are owed all of it.
+        long owedSinceNanos = hasWaited ? polledNanos : nowNanos;
         int asked = 0;
         while (!line.isEmpty() && allowance.isLeft(nowNanos)) {
             Queue<Waiting> waiting = line.element().waiting;
@@ -128,8 +132,8 @@ final class Replays {
                 }
                 messagesAsked += messages;
                 replayed.addAndGet(messages);
-                allowance.spend(Math.max(LEAST_MESSAGES, messages) * MESSAGE_COST_NANOS, nowNanos);
-                replicas.replay(next.wanted(), new Counted(next.reader(), messages));
+                allowance.spend(Math.max(LEAST_MESSAGES, messages) * MESSAGE_COST_NANOS, owedSinceNanos);
+                replicas.accept(next.wanted(), new Counted(next.reader(), messages));
                 asked++;
             }
             waiting.remove();
@@ -139,6 +143,8 @@ final class Replays {
                 line.add(line.remove());
             }
         }
+        polledNanos = nowNanos;
+        hasWaited = !line.isEmpty();
         return asked;
     }
 
