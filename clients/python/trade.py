@@ -171,7 +171,9 @@ def is_better(gateway, own_ms):
     try:
         with contextlib.closing(Connection(gateway)) as scout:
             scout.send(b"R")
-            code, number, _ = scout.receive()[1:].decode().split(" ", 2)
+            code = number = ""
+            while code not in ("available", "unavailable"):  # Its zone may come first. After a refusal it hangs up.
+                code, number, _ = scout.receive()[1:].decode().split(" ", 2)
             much_quicker = int(number) > 0 and (own_ms == 0 or 2 * int(number) < own_ms)
             return code == "available" or (code == "unavailable" and much_quicker)
     except (OSError, ValueError):
@@ -299,11 +301,11 @@ class Session:
 
     def scout(self):
         """Asks the next gateway, and leaves for it if it is better."""
-        if self.gateways[0] == self.gateway:
-            self.gateways.rotate(-1)
         if is_better(self.gateways[0], self.outcomes_ms):
             raise ConnectionError("another gateway is better")
         self.gateways.rotate(-1)
+        if self.gateways[0] == self.gateway:  # Neither the next scout nor the next login should go there.
+            self.gateways.rotate(-1)
 
     def on_response(self, message):
         self.next_response += 1

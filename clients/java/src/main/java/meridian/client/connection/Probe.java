@@ -39,12 +39,12 @@ interface Probe {
         @Override
         public void read(DirectBuffer packet, int offset, int length) {
             if (length > 0 && packet.getByte(offset) == Soup.DEBUG) {
-                listener.accept(
-                        switch (Notice.decode(packet, offset, length).code()) {
-                            case AVAILABLE -> Answer.AVAILABLE;
-                            case UNAVAILABLE -> Answer.UNAVAILABLE;
-                            default -> Answer.OTHER;
-                        });
+                switch (Notice.decode(packet, offset, length).code()) {
+                    case AVAILABLE -> listener.accept(Answer.AVAILABLE);
+                    case UNAVAILABLE -> listener.accept(Answer.UNAVAILABLE);
+                    case ZONE, NEIGHBOURS, OTHER -> {} // The answer is still to come.
+                    default -> listener.accept(Answer.OTHER);
+                }
             }
         }
     }

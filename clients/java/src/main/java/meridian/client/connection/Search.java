@@ -116,7 +116,7 @@ final class Search {
         Scout(InetSocketAddress at, long nowNanos) {
             this.at = at;
             sentAtNanos = nowNanos;
-            link = network.connect(at, wire, this);
+            link = network.connectAsScout(at, wire, this);
         }
 
         void dismiss() {

@@ -20,6 +20,7 @@ final class GatewayChoice {
     private final int sessionId;
     private final boolean hasAChoice;
     private final Function<InetSocketAddress, GatewayConnection> dial;
+    private final Function<InetSocketAddress, GatewayConnection> dialScout;
     private final SilentMoves silentMoves = new SilentMoves();
     private final ServerRota rota;
     private final Backoff backoff;
@@ -39,9 +40,11 @@ final class GatewayChoice {
             ClientNetwork network,
             SessionConfig config,
             Function<InetSocketAddress, GatewayConnection> dial,
+            Function<InetSocketAddress, GatewayConnection> dialScout,
             long nowNanos) {
         this.network = network;
         this.dial = dial;
+        this.dialScout = dialScout;
         sessionId = config.sessionId();
         hasAChoice = config.gateways().size() > 1;
         rota = new ServerRota(config.gateways(), sessionId);
@@ -87,7 +90,7 @@ final class GatewayChoice {
         }
         if (scouts == null) {
             rebalancing.dismiss();
-            scouts = new Scouts(likeliestFirst(home), dial, sessionId, network.isEncrypted(), nowNanos);
+            scouts = new Scouts(likeliestFirst(home), dialScout, sessionId, network.isEncrypted(), nowNanos);
             scouts.beginWith(standby.take());
         }
         if (!moveIfBetter(home, nowNanos)) {

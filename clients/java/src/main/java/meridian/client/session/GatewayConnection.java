@@ -59,12 +59,12 @@ final class GatewayConnection implements LinkHandler {
     private long diallingNanos;
     private long diallingCycleNanos;
 
-    GatewayConnection(Session session, ClientNetwork network, Clock clock, InetSocketAddress gateway) {
+    GatewayConnection(Session session, ClientNetwork network, Clock clock, InetSocketAddress gateway, boolean isScout) {
         this.session = session;
         this.clock = clock;
         this.gateway = gateway;
         heardNanos = reassuredNanos = diallingCycleNanos = clock.nanoTime();
-        link = network.connect(gateway, Wire.SOUP, this);
+        link = isScout ? network.connectAsScout(gateway, Wire.SOUP, this) : network.connect(gateway, Wire.SOUP, this);
     }
 
     InetSocketAddress gateway() {

@@ -84,7 +84,11 @@ public final class Session implements Duty {
         timeline = config.timeline();
         reviewNanos = cycleNanos = clock.nanoTime();
         gateways = new GatewayChoice(
-                network, config, gateway -> new GatewayConnection(this, network, clock, gateway), cycleNanos);
+                network,
+                config,
+                gateway -> new GatewayConnection(this, network, clock, gateway, false),
+                gateway -> new GatewayConnection(this, network, clock, gateway, true),
+                cycleNanos);
         window = new OrderWindow(cycleNanos);
     }
 

@@ -8,6 +8,8 @@ import org.agrona.DirectBuffer;
 
 /** A session's link, which waits to learn whether it will be a channel or a connection of its own, and then stands for that. */
 final class DialledLink implements Link, LinkHandler {
+    final boolean isScout;
+
     private final SharingNetwork network;
     private final InetSocketAddress address;
     private final LinkHandler handler;
@@ -19,7 +21,8 @@ final class DialledLink implements Link, LinkHandler {
     private boolean paused;
     private Object attachment;
 
-    DialledLink(SharingNetwork network, InetSocketAddress address, LinkHandler handler) {
+    DialledLink(SharingNetwork network, InetSocketAddress address, LinkHandler handler, boolean isScout) {
+        this.isScout = isScout;
         this.network = network;
         this.address = address;
         this.handler = handler;

@@ -30,7 +30,7 @@ final class FrontEndConnections {
             return;
         }
         for (SharedConnection connection : connections) {
-            if (connection.takesAnother(nowNanos)) {
+            if (connection.takesAnother(nowNanos) && (!link.isScout || connection.suitsAScout(nowNanos))) {
                 connection.add(link);
                 return;
             }

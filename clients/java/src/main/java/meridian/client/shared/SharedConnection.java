@@ -31,6 +31,7 @@ final class SharedConnection implements LinkHandler, SharedLink.Owner {
     private boolean isOpeningSoon;
     private boolean hasEnded;
     private long openedNanos;
+    private long heardNanos;
 
     /** Whether a channel has been opened since the desk was last heard. It always answers that. */
     private boolean isOwedAWord = true;
@@ -54,6 +55,11 @@ final class SharedConnection implements LinkHandler, SharedLink.Owner {
         return channels.size() + waiting.size() < MOST_CHANNELS
                 && !(isOwedAWord && nowNanos - owedSinceNanos > patienceNanos)
                 && !link.hasRetiredKey();
+    }
+
+    /** Whatever has silenced the scout's own session may have silenced this too, though nothing on it is owed an answer. */
+    boolean suitsAScout(long nowNanos) {
+        return granted == 0 || nowNanos - heardNanos < OrderEntry.PATIENCE_NANOS / 2;
     }
 
     void add(DialledLink dialled) {
@@ -101,6 +107,7 @@ final class SharedConnection implements LinkHandler, SharedLink.Owner {
     @Override
     public void onFrame(Link from, DirectBuffer packet, int offset, int length) {
         isOwedAWord = false;
+        heardNanos = network.clock.nanoTime();
         if (granted > 0) {
             channels.onFrame(packet, offset, length);
         } else if (SharedLink.isGrant(packet, offset, length)) {

@@ -35,10 +35,19 @@ public final class SharingNetwork implements ClientNetwork {
 
     @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        return connect(address, wire, handler, false);
+    }
+
+    @Override
+    public Link connectAsScout(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        return connect(address, wire, handler, true);
+    }
+
+    private Link connect(InetSocketAddress address, Wire wire, LinkHandler handler, boolean isScout) {
         if (wire != Wire.SOUP) {
             return sockets.connect(address, wire, handler);
         }
-        DialledLink link = new DialledLink(this, address, handler);
+        DialledLink link = new DialledLink(this, address, handler, isScout);
         frontEnds
                 .computeIfAbsent(address, first -> new FrontEndConnections(this, address))
                 .place(link);

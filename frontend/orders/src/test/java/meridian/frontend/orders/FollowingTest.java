@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class FollowingTest {
     private static final int READER = 77;
 
-    private final SteppedVenue venue = new SteppedVenue();
+    private SteppedVenue venue = new SteppedVenue();
 
     private final class Reader implements AccountFollower.Listener {
         final List<AccountFollower.Sent> heard = new ArrayList<>();
@@ -80,6 +80,22 @@ class FollowingTest {
         assertThat(reader.of(BOB)).isEqualTo(bob.responses);
         assertThat(reader.heard).extracting(sent -> sent.response().sequence()).isSorted();
         assertThat(reader.failure).isNull();
+    }
+
+    /** There a scout is told its front end's zone before it is answered. */
+    @Test
+    void inZonesTooItLeavesAFrozenFrontEndInTime() {
+        venue = SteppedVenue.inZones("a", "b", "c");
+        Reader reader = new Reader(ALICE, SteppedVenue.PASSWORD);
+        venue.runMillis(1_000);
+        int frozen = venue.addresses().indexOf(reader.client.replica()) + 1;
+        BareClient alice = BareClient.loggedIn(venue, frozen % 3 + 1, ALICE, 0);
+
+        venue.frontEnd(frozen).frozen = true;
+        alice.orders(1, 1);
+        venue.runMillis(1_500);
+
+        assertThat(reader.of(ALICE)).hasAtLeastOneElementOfType(Response.OrderAccepted.class);
     }
 
     @Test

@@ -82,6 +82,21 @@ class SharedConnectionTest {
         assertThat(crowd).allMatch(session -> session.logins == 2 && session.frontEnd() == venue.frontEnd(2));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void sessionsWhoseConnectionsHaveAllFallenSilentScoutOnNewOnes(int frontEnds) {
+        broker = new Broker(venue, venue.addresses().subList(0, frontEnds));
+        List<LibraryClient> crowd = broker.sessions(FIRST_OF_CROWD, LAST_OF_CROWD);
+        trade(crowd, 10);
+
+        broker.uplink.forgetConnections();
+        trade(crowd, 1);
+        venue.runMillis(3_000);
+
+        assertAnswered(crowd, 11, 2_000);
+        assertThat(broker.uplink.dials).isLessThanOrEqualTo(2 * frontEnds);
+    }
+
     @Test
     void theEndOfAChannelCancelsItsOwnOrdersAndNobodyElses() {
         useOneFrontEnd();

@@ -30,6 +30,7 @@ final class Uplink implements ClientNetwork {
     private record Arrival(long dueNanos, Link link, LinkHandler handler, byte[] frame) {}
 
     private final Queue<Arrival> arrivals = new ArrayDeque<>();
+    private final List<Link> links = new ArrayList<>();
     private final ClientNetwork sockets;
     private final Clock clock;
     private final boolean tls;
@@ -50,6 +51,17 @@ final class Uplink implements ClientNetwork {
     @Override
     public Link connect(InetSocketAddress address, Wire wire, LinkHandler handler) {
         dials++;
+        Link link = dial(address, wire, handler);
+        links.add(link);
+        return link;
+    }
+
+    /** Nothing comes any more on the connections that are open, as when a firewall has forgotten them. New ones work. */
+    void forgetConnections() {
+        links.forEach(link -> link.pauseReading(true));
+    }
+
+    private Link dial(InetSocketAddress address, Wire wire, LinkHandler handler) {
         if (handshakeMillis == 0 && narrowLink == null && !beginsAsAScout) {
             return sockets.connect(address, wire, handler);
         }

@@ -10,6 +10,11 @@ public interface ClientNetwork extends AutoCloseable {
     /** Returns at once. The handler then hears {@code onOpen}, or {@code onClose} if the attempt fails. */
     Link connect(InetSocketAddress address, Wire wire, LinkHandler handler);
 
+    /** The same for a client that looks for a way round a silence. A network that shares connections then uses none that is silent too. */
+    default Link connectAsScout(InetSocketAddress address, Wire wire, LinkHandler handler) {
+        return connect(address, wire, handler);
+    }
+
     /**
      * For a client that would sooner fail at its start than at a failover. {@link #connect} refuses such a server in any case.
      *

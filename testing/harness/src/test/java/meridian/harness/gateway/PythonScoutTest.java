@@ -23,13 +23,20 @@ import meridian.protocol.soup.Soup;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The test plays two front ends. The first is cut off, and goes on sending heartbeats. */
 @Tag("slow")
 class PythonScoutTest {
-    @Test
-    void itAsksTheOthersWhenItIsToldToAndMovesToOneThatGivesOutcomes() throws IOException {
+    /** On a busy machine it may give some up before the test has answered. */
+    private static final int MOST_SCOUTS = 200;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itAsksTheOthersWhenItIsToldToAndMovesToOneThatGivesOutcomes(boolean inZones) throws IOException {
+        Notice available = new Notice(Code.AVAILABLE, 1, "prompt");
+        List<Notice> notices = inZones ? List.of(new Notice(Code.ZONE, 5, "b"), available) : List.of(available);
         try (ServerSocket cutOff = listen();
                 ServerSocket other = listen()) {
             new Daemons("cut-off").newThread(() -> keepWaiting(cutOff)).start();
@@ -38,9 +45,10 @@ class PythonScoutTest {
                 client.buy(1, 100, 1);
 
                 byte type;
+                int scouts = 0;
                 do {
-                    type = answer(other, new Notice(Code.AVAILABLE, 1, "prompt"));
-                } while (type == Soup.CLIENT_HEARTBEAT);
+                    type = answer(other, notices);
+                } while (type == Soup.CLIENT_HEARTBEAT && ++scouts < MOST_SCOUTS);
                 assertThat(type).isEqualTo(Soup.LOGIN_REQUEST);
             }
         }
@@ -68,11 +76,13 @@ class PythonScoutTest {
     }
 
     /** Returns the type of the next connection's first packet. */
-    private static byte answer(ServerSocket port, Notice notice) throws IOException {
+    private static byte answer(ServerSocket port, List<Notice> notices) throws IOException {
         try (Socket client = port.accept()) {
             DataInputStream in = new DataInputStream(client.getInputStream());
             byte type = in.readNBytes(in.readUnsignedShort())[0];
-            send(client, notice.encode());
+            for (Notice notice : notices) {
+                send(client, notice.encode());
+            }
             return type;
         }
     }
