@@ -16,6 +16,10 @@ public final class TagOutcome {
     long allowed;
     long actual;
     int faultyTag;
+    boolean isUnplaced;
+
+    /** Empty, except for a rejected FIX replace. It is then a tag of the order that was to be replaced. */
+    public final Tag original = new Tag();
 
     long orderId;
     int session;
@@ -42,11 +46,21 @@ public final class TagOutcome {
         allowed = allowedValue;
         actual = actualValue;
         faultyTag = fixTag;
+        original.setWords(0, 0, 0, 0);
         orderId = orderRef = session = 0;
         isOpen = false;
     }
 
     /** Null if the request made an order. */
+    /** Whether it is a rejection that can be forgotten within five minutes. */
+    public boolean isUnplaced() {
+        return isUnplaced;
+    }
+
+    public void setUnplaced(boolean unplaced) {
+        isUnplaced = unplaced;
+    }
+
     public RejectReason rejection() {
         return rejection;
     }

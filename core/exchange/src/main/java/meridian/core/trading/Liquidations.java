@@ -11,6 +11,7 @@ import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.RollCallQueue;
 import meridian.core.state.Sides;
+import meridian.core.state.SparedAccounts;
 import meridian.core.state.State;
 import meridian.core.wire.Responses;
 import meridian.protocol.sbe.CancelReason;
@@ -28,7 +29,7 @@ public final class Liquidations {
     /** How many largest holders one record takes. Their orders that it cancels count too. */
     public static final int MOST_LARGEST_HOLDERS = 1_000;
     /** In place of an account, it has the core go on with its own search for distress, unless risk is prompt. */
-    public static final int ROLL_CALL = -1;
+    public static final int ROLL_CALL = SparedAccounts.ROLL_CALLS;
 
     /** In cancelled orders, of which any liquidation may have as many. */
     private static final int MOST_WORK_OF_ROLL_CALL = MassCancels.ORDERS_PER_RECORD;
@@ -60,6 +61,8 @@ public final class Liquidations {
     private int pool;
     /** Of the roll call in hand. */
     private long mostWork;
+
+    private boolean isClearing;
 
     Liquidations(
             State state,
@@ -96,11 +99,19 @@ public final class Liquidations {
         } else if (account.find(proposal.accountId())) {
             findPool(proposal.instrumentId());
             if (choices.liquidationCount(account, pool) == proposal.liquidationCount()
-                    && !margin.isHealthy(account, pool)) {
+                    && !margin.isHealthy(account, pool)
+                    && !state.spared.include(account.id())) {
                 liquidate(proposal.instrumentId(), proposal);
             }
         }
         deleveraging.keepInLine(proposal);
+    }
+
+    /** For a proposal or a roll call that an operator has rejected. */
+    public void onRejected(int accountId) {
+        if (state.version.active() >= 7 && (accountId == ROLL_CALL || account.find(accountId))) {
+            state.spared.add(accountId);
+        }
     }
 
     private void findPool(int instrumentId) {
@@ -109,7 +120,7 @@ public final class Liquidations {
     }
 
     private void callRoll(int accounts) {
-        if (!state.riskWatch.isPrompt()) {
+        if (!state.riskWatch.isPrompt() && !state.spared.include(ROLL_CALL)) {
             state.riskWatch.callRoll(state.accounts, accounts, queueIfInDistress);
             giveTurns();
         }
@@ -138,7 +149,9 @@ public final class Liquidations {
         mostWork = work() + MOST_WORK_OF_ROLL_CALL;
         for (; !queue.isEmpty() && work() < mostWork; mostWork -= WORK_OF_STEP) {
             account.moveTo(queue.removeFirst());
-            liquidateEachPosition();
+            if (!state.spared.include(account.id())) {
+                liquidateEachPosition();
+            }
             if (work() >= mostWork) {
                 queue.add(account.id());
             }
@@ -183,7 +196,7 @@ public final class Liquidations {
         long closed = 0;
         long penalty = 0;
         boolean cannotWait = account.openOrders() > MassCancels.ORDERS_PER_RECORD && cannotWaitForOrders(perpetual);
-        boolean noneRemains = !cannotWait && massCancels.forLiquidation(account.id(), pool);
+        boolean noneRemains = !cannotWait && cancelOrders();
         cannotWait = cannotWait || (massCancels.waitsForAuction() && cannotWaitForOrders(perpetual));
         if (cannotWait || noneRemains && !margin.isHealthy(account, pool) && canClose(perpetual)) {
             closeout.begin(account.id(), perpetual, margin.ofPositionsAlone(account, pool));
@@ -203,14 +216,37 @@ public final class Liquidations {
                 cancels.trimming.afterImposedFill(account, position, perpetual.side(side), CancelReason.Liquidation);
             }
             if (cannotWait && (closed == 0 || choices.liquidationCount(account, pool) % RECORDS_PER_CANCEL == 0)) {
-                massCancels.forLiquidation(account.id(), pool);
+                cancelOrders();
             }
         }
         long paid = shortfalls.pay(account, pool);
+        if (pool == CROSS && state.version.active() >= 7) {
+            shortfalls.earmark(account);
+        }
         if (margin.isHealthy(account, pool)) {
             choices.forgetStalls(account, pool);
         }
         updates.liquidated(account, instrumentId, closed, penalty, paid);
+    }
+
+    /** Returns whether none remains that it would cancel. An account that its other orders have put under keeps those that protect it. */
+    private boolean cancelOrders() {
+        boolean noneRemains = massCancels.forLiquidation(account.id(), pool);
+        if (state.version.active() < 7) {
+            return noneRemains;
+        }
+        giveBackTheirMargin();
+        if (noneRemains && !margin.isHealthy(account, pool)) {
+            noneRemains = massCancels.goOnForLiquidation(account.id(), pool);
+            giveBackTheirMargin();
+        }
+        return noneRemains;
+    }
+
+    private void giveBackTheirMargin() {
+        if (pool != CROSS) {
+            margin.isolated.own.of(pool).giveBack();
+        }
     }
 
     /** Cancelling or uncrossing a million orders takes seconds. Most records that close cancel none, or many positions would take as long. */
@@ -219,16 +255,54 @@ public final class Liquidations {
     }
 
     void onTick() {
+        shortfalls.onTick();
         if (state.storage.diskLevel() != DiskLevel.Full) {
             callRoll(ACCOUNTS_PER_TICK);
         }
         state.positions.holders.forgetUnused(state.venue.nowNanos());
     }
 
+    /**
+     * Goes on deleveraging the bankrupt holders of a delisted perpetual, and returns whether none is left. Once their counterparties
+     * have been paid in full, nobody but the venue can bear what the fund cannot.
+     */
+    boolean clear(Instrument delisted) {
+        int last = Math.min(state.accounts.highestRow(), delisted.clearedAccounts() + ACCOUNTS_PER_TICK);
+        mostWork = work() + MOST_WORK_OF_ROLL_CALL;
+        isClearing = true;
+        int cleared = delisted.clearedAccounts();
+        while (cleared < last && clear(delisted, cleared + 1)) {
+            cleared++;
+        }
+        isClearing = false;
+        delisted.setClearedAccounts(cleared);
+        return cleared >= state.accounts.highestRow();
+    }
+
+    /** Returns false if the tick's work ran out first. */
+    private boolean clear(Instrument delisted, int id) {
+        while (state.positions.size(id, delisted.id()) != 0 && !state.spared.include(id)) {
+            account.moveTo(id);
+            findPool(delisted.id());
+            long workBefore = work();
+            if (margin.exact(id, pool).equity() >= 0) {
+                break;
+            }
+            if (workBefore >= mostWork) {
+                return false;
+            }
+            liquidate((short) delisted.id(), null);
+            mostWork -= WORK_OF_STEP;
+            if (work() == workBefore) {
+                break;
+            }
+        }
+        return true;
+    }
+
     private boolean canClose(Instrument perpetual) {
-        return perpetual != null
-                && perpetual.allowsLiquidating(
-                        state.positions.size(account.id(), perpetual.id()), state.venue.nowNanos());
+        long size = perpetual == null ? 0 : state.positions.size(account.id(), perpetual.id());
+        return size != 0 && (isClearing || perpetual.allowsLiquidating(size, state.venue.nowNanos()));
     }
 
     private void close(Instrument perpetual, LiquidateDecoder proposal) {

@@ -6,15 +6,18 @@ import static meridian.reference.model.Rejection.require;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import meridian.protocol.sbe.ExtendedOrderDecoder;
+import meridian.protocol.sbe.FixRequestDecoder;
 import meridian.protocol.sbe.RejectReason;
 
 /** Clients' own names for their orders (section 13). */
@@ -45,7 +48,25 @@ final class Tags {
     private record Ended(Account account, int sessionId, String tag, long dueNanos) {}
 
     /** A rejection that has taken a tag. */
-    record Refusal(Rejection rejection, int faultyTag) {}
+    static final class Refusal {
+        final Rejection rejection;
+        final int faultyTag;
+
+        /** The tag of the order that a rejected FIX replace named, or null. */
+        String standsFor;
+
+        /** Its entries that are not yet forgotten. */
+        private final Set<TagPages.Kind> entries = EnumSet.noneOf(TagPages.Kind.class);
+
+        Refusal(Rejection rejection, int faultyTag) {
+            this.rejection = rejection;
+            this.faultyTag = faultyTag;
+        }
+
+        boolean isOnlyUnplaced() {
+            return entries.equals(Set.of(TagPages.Kind.UNPLACED));
+        }
+    }
 
     Tags(Venue venue) {
         this.venue = venue;
@@ -83,6 +104,17 @@ final class Tags {
         return refusals.getOrDefault(account, Map.of()).get(text);
     }
 
+    /** The request's {@code origClOrdId}, or the tag for which that stands. */
+    String original(Account account, FixRequestDecoder request) {
+        String text = text(request::origClOrdId);
+        Refusal refusal = refusalOf(account, text);
+        if (refusal == null || refusal.standsFor == null) {
+            return text;
+        }
+        venue.count(Case.FIX_TAG_STANDS_FOR_ANOTHER);
+        return refusal.standsFor;
+    }
+
     /** After a FIX cancel or replace that was not rejected. */
     void addLastName(Account account, String text, String earlierText) {
         Order order = takerOf(account, earlierText);
@@ -100,11 +132,18 @@ final class Tags {
         }
     }
 
-    void refuse(Session session, String text, Refusal refusal) {
+    /** Writes an entry for the rejection. */
+    void refuse(Session session, String text, Refusal refusal, boolean hasPlace) {
         Map<String, Refusal> own = refusals.computeIfAbsent(session.account, first -> new HashMap<>());
         own.put(text, refusal);
-        TagPages.Kind kind = pages.hasPlace(session.account, false) ? TagPages.Kind.UNTRADED : TagPages.Kind.UNPLACED;
-        pages.write(session, kind, 4, () -> own.remove(text));
+        TagPages.Kind kind = hasPlace ? TagPages.Kind.UNTRADED : TagPages.Kind.UNPLACED;
+        refusal.entries.add(kind);
+        pages.write(session, kind, refusal.standsFor == null ? 4 : 8, () -> {
+            refusal.entries.remove(kind);
+            if (refusal.entries.isEmpty()) {
+                own.remove(text);
+            }
+        });
     }
 
     /** @param mayLast whether the order has a trigger, or is GoodTillCancel or PostOnly */
