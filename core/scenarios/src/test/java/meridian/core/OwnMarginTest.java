@@ -113,8 +113,8 @@ class OwnMarginTest {
         RiskReplicas risk = new RiskReplicas(exchange.core, send, 1);
         risk.run(100);
 
-        for (short maintenance = 1_000; maintenance <= 2_000; maintenance *= 2) {
-            short rate = maintenance;
+        for (int maintenance = 1_000; maintenance <= 2_000; maintenance *= 2) {
+            short rate = (short) maintenance;
             send.amend(
                     exchange.core.instrument(PERPETUAL),
                     terms -> terms.initialMarginBps((short) (2 * rate)).maintenanceMarginBps(rate));

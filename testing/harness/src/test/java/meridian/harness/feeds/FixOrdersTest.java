@@ -71,7 +71,7 @@ class FixOrdersTest {
         ExampleVenue.seed(cluster.venue());
         frontEnds = cluster.config().serviceAddresses(NodeRole.CLEARING);
         feeds = List.of(cluster.venue().as(2).operator(), cluster.venue().as(4).operator());
-        timer.scheduleWithFixedDelay(this::repeatMarks, 1, 1, TimeUnit.SECONDS);
+        var unused = timer.scheduleWithFixedDelay(this::repeatMarks, 1, 1, TimeUnit.SECONDS);
     }
 
     @AfterAll
