@@ -1,6 +1,6 @@
 # M12: One wrong price feed of three could set the mark, or stop liquidation
 
-Status: partly fixed. No request makes a perpetual with one feed or two any more. One that an earlier release has made stays so until the operator gives it three, which the command for cluster version 6 demands.
+Status: partly fixed. No request makes a perpetual with one feed or two any more. From cluster version 7, one that an earlier release has made [takes only closing orders](UL17-only-a-command-kept-few-feeds-out.md). A wrong price can still liquidate the positions that it has.
 
 Found by: a model's test of the rules and a review of the fix for K12, each on real processes.
 

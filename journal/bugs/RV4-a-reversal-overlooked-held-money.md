@@ -16,7 +16,7 @@ Held money has left its account, and the core knew nothing of what became of it.
 
 A reversal's loss is remembered as a debt. A withdrawal that was held before it cannot be approved, and its cancel repays the fee balance. That also covers holds from before the upgrade. [Journal 1641](../1641-final-refusals-and-held-money.md) has the design, and [the rules for corrections](../../docs/rules/corrections.md#gathering) cover sub-accounts.
 
-A bust leaves no such debt, so a held withdrawal still hides the gain of a trade from its bust.
+A payment in a bust leaves such a debt too ([CE5](CE5-a-hold-hid-money-from-a-bust.md)). A reversal also gathers the deposit from the customer's other accounts and isolated positions, as `NoGiftsTest` shows.
 
 ## Cost
 

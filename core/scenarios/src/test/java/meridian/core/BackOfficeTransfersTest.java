@@ -19,7 +19,6 @@ import meridian.protocol.sbe.WithdrawEncoder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fee balance begins with $5,000, and Alice with nothing. */
 class BackOfficeTransfersTest {
@@ -149,7 +148,7 @@ class BackOfficeTransfersTest {
     }
 
     @Test
-    void orWhatTheVenueHasPaidInABust() {
+    void anApprovalWaitsForWhatTheVenueHasPaidInABust() {
         Trader bob = exchange.trader(SPOT, 1_000);
         bob.buysFrom(alice, 10, 100);
         hold(alice.account(), 1_000, "w1");
@@ -178,7 +177,6 @@ class BackOfficeTransfersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "RV4: a bust leaves no debt", withExceptions = AssertionError.class)
     void orHasHiddenATradesProceedsFromItsBust() {
         Trader bob = exchange.trader(SPOT, 1_000);
         alice.sells(1).at(100);

@@ -24,14 +24,15 @@ class StopPricesTest {
 
     @Test
     void anAttachedStopIgnoresAWickFromBeforeItWasArmed() throws IOException {
+        aWickLeavesOthersTriggered();
         alice.sells(10).attachedTo(Attachment.Order).stop(95).atMarket();
         alice.buys(10).withStops(1).at(100);
-        aWickLeavesOthersTriggered();
 
         maker.sells(10).at(100);
         exchange.goOnBesideACopy();
         releaseAll();
-        assertThat(exchange.core.openOrders()).isEqualTo(1);
+        assertThat(alice.size()).isEqualTo(10);
+        assertThat(alice.openOrders()).isEqualTo(1);
 
         send.index(PERPETUAL, 95);
         assertThat(alice.openOrders()).isZero();
