@@ -63,6 +63,45 @@ class IntoVersionSevenTest {
     }
 
     @Test
+    void oneThatHasLostGetsNoneOfItsOrdersMargin() {
+        send.fundInsurance(100_000);
+        alice.chooses(MarginMode.Isolated, 0);
+        alice.buysFrom(maker, 100, 100);
+        alice.buys(1_000).at(50);
+        send.index(PERPETUAL, 96);
+
+        switchTo(7);
+        send.index(PERPETUAL, 60);
+        alice.isLiquidated(maker);
+
+        alice.has(DOLLARS, 99_000, 0);
+    }
+
+    @Test
+    void aFarIsolatedSellIsNotCancelledByTheSwitch() {
+        alice.chooses(MarginMode.Isolated, 0);
+        alice.sells(100).at(300);
+
+        switchTo(7);
+        alice.isLiquidated();
+
+        assertThat(alice.openOrders()).isEqualTo(1);
+    }
+
+    @Test
+    void norAnOldIsolatedBidByTheWayBack() {
+        alice.chooses(MarginMode.Isolated, 0);
+        alice.buys(100).at(100);
+        switchTo(7);
+        exchange.jump(PERPETUAL, 300);
+
+        switchTo(6);
+        alice.isLiquidated();
+
+        assertThat(alice.openOrders()).isEqualTo(1);
+    }
+
+    @Test
     void aStopForTheBooksLargestQuantityBecomesOneForTheWholePosition() {
         send.setLimits(PERPETUAL, 0, 10, 0);
         alice.buysFrom(maker, 1, 100);

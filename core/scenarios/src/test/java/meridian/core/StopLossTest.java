@@ -19,6 +19,7 @@ import meridian.protocol.sbe.MarginMode;
 import meridian.protocol.sbe.MassQuoteEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SelfTradeRule;
+import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -257,6 +258,18 @@ class StopLossTest {
         alice.sells(50).at(120);
 
         exchange.expectAsks(PERPETUAL, level(50, 95), level(50, 120));
+    }
+
+    @Test
+    void norDoesAnOrderThatMeetsNothing() {
+        Trader alice = longWith(100_000, 100);
+        alice.sells(100).reduceOnly().stop(96).at(95);
+        send.index(PERPETUAL, 94);
+
+        alice.sells(100).with(TimeInForce.ImmediateOrCancel).at(110);
+        alice.sells(100).reduceOnly().atMarket();
+
+        exchange.expectAsks(PERPETUAL, level(100, 95));
     }
 
     @Test

@@ -117,9 +117,12 @@ class StopsTest {
         alice.sells(1).at(110);
         alice.isRefused(RejectReason.WouldNotReduce, 0, 1);
 
-        alice.sells(1).with(TimeInForce.ImmediateOrCancel).at(110);
+        bob.buys(1).at(97);
+        alice.sells(1).at(97);
         alice.hears(
-                "accepted #6: Sell 1 at 110", "replaced #2: 5 open at 98, kept place Yes", "cancelled #6: 1 Unfilled");
+                "accepted #6: Sell 1 at 97",
+                "replaced #2: 5 open at 98, kept place Yes",
+                "filled #6: 1 at 97 as Taker, 0 open, fee 0");
     }
 
     @Test
@@ -406,7 +409,8 @@ class StopsTest {
         send.index(PERPETUAL, 98);
         exchange.expectAsks(PERPETUAL, level(5, 98), level(5, 99));
 
-        alice.sells(1).with(TimeInForce.ImmediateOrCancel).at(105);
+        bob.buys(1).at(97);
+        alice.sells(1).at(97);
         exchange.expectAsks(PERPETUAL, level(5, 98), level(4, 99));
     }
 

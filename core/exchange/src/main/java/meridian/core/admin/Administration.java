@@ -2,6 +2,7 @@ package meridian.core.admin;
 
 import meridian.core.state.State;
 import meridian.core.trading.Margin;
+import meridian.core.trading.PoolSwitch;
 import meridian.core.trading.Trading;
 import meridian.core.wire.Output;
 
@@ -36,6 +37,6 @@ public record Administration(
                 new BackstopTerms(state, margin, trading.cover(), trading.accountUpdates(), output.responses().breach),
                 new Control(state, members),
                 new RuleSwitch(state, trading.cancels(), output.feed()),
-                new VersionSwitch(state, margin.isolated.own));
+                new VersionSwitch(state, new PoolSwitch(state, margin)));
     }
 }

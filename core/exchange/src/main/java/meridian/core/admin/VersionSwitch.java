@@ -6,7 +6,7 @@ import meridian.core.state.Nodes;
 import meridian.core.state.Order;
 import meridian.core.state.State;
 import meridian.core.state.Version;
-import meridian.core.trading.OwnMargins;
+import meridian.core.trading.PoolSwitch;
 import meridian.protocol.sbe.FinaliseVersionDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SetVersionDecoder;
@@ -16,10 +16,10 @@ import meridian.protocol.version.ClusterVersions;
 public final class VersionSwitch {
     private final State state;
     private final Version version;
-    private final OwnMargins ownMargins;
+    private final PoolSwitch pools;
 
-    public VersionSwitch(State state, OwnMargins ownMargins) {
-        this.ownMargins = ownMargins;
+    public VersionSwitch(State state, PoolSwitch pools) {
+        this.pools = pools;
         this.state = state;
         this.version = state.version;
     }
@@ -54,12 +54,11 @@ public final class VersionSwitch {
     /** The mends of version 7 hold at once, also for the positions, stops and books that are there already. */
     private void crossVersionSeven(boolean enters) {
         if (enters) {
-            ownMargins.divideEveryPool();
             state.stops.findWholeOnes();
         } else {
             state.losses.clear();
         }
-        state.choices.forEachIsolatedPool(state.choices::announce);
+        pools.switchEveryPool();
         state.instruments.forEach(id -> {
             Instrument book = state.instruments.listed(id);
             book.setTooFewFeeds(

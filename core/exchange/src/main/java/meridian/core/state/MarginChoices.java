@@ -222,15 +222,6 @@ public final class MarginChoices extends KeyedTable {
         }
     }
 
-    /** In no order that may reach an output. */
-    public void forEachIsolatedPool(IntConsumer visitor) {
-        for (int row = 1; row <= highestRow(); row++) {
-            if (isIsolated(check(row)) && book(row) != USUAL) {
-                visitor.accept(row);
-            }
-        }
-    }
-
     /** Of all the account's isolated pools together. */
     public long allMargins(Account account) {
         return account.choosesMargin() ? get(rowOf(account.id(), USUAL), ALL_MARGINS) : 0;
@@ -298,11 +289,11 @@ public final class MarginChoices extends KeyedTable {
     }
 
     public void announcePoolsOn(int book) {
-        forEachIsolatedPool(pool -> {
-            if (book(pool) == book) {
-                announce(pool);
+        for (int row = 1; row <= highestRow(); row++) {
+            if (isIsolated(check(row)) && book(row) == book) {
+                announce(row);
             }
-        });
+        }
     }
 
     @Override

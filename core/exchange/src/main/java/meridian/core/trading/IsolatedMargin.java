@@ -12,7 +12,7 @@ import meridian.core.store.Numbers;
 
 /** The figures of isolated pools, and the money that they take and give back. A pool has one position, so it needs no estimate. */
 public final class IsolatedMargin {
-    public final OwnMargins own;
+    final OwnMargins own;
 
     private final IntConsumer giveBack = this::giveBack;
     private final State state;

@@ -83,11 +83,18 @@ final class Matching {
 
     /** Trades what it can of a trader's order, and rests or cancels the remainder. */
     void match(Ticket incoming) {
-        int looked = cancels.trimming.before(incoming, false);
+        int looked = endsUntraded(incoming.side(), incoming.order.price(), incoming.order.mayRest())
+                ? 0
+                : cancels.trimming.before(incoming, false);
         if (looked > 0 && version.active() >= 7) {
             charge(incoming, looked / FollowUps.WORK_OF_A_MEETING);
         }
         matchTrimmed(incoming);
+    }
+
+    /** From version 7, no other order makes way for one that will meet nothing and may not rest. */
+    boolean endsUntraded(BookSide side, long price, boolean mayRest) {
+        return !mayRest && !side.crosses(price) && version.active() >= 7;
     }
 
     private void matchTrimmed(Ticket incoming) {

@@ -139,7 +139,9 @@ public final class OrderEntry {
             displaced.keep();
             return refusal;
         }
-        if (reduceOnly) {
+        if (reduceOnly && matching.endsUntraded(side, price, mayRest)) {
+            displaced.keep();
+        } else if (reduceOnly) {
             displaced.cancel();
         }
         ticket.create(price);

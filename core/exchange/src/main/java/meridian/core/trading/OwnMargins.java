@@ -15,7 +15,7 @@ import meridian.protocol.sbe.Side;
  * From version 7, keeps an isolated position's own margin apart from the reserve for its orders. A loss then eats only the first, and
  * the second comes back whole, whatever the price has done. The names are those of docs/rules/leverage.md.
  */
-public final class OwnMargins {
+final class OwnMargins {
     private final State state;
     private final MarginChoices choices;
     private final Position position;
@@ -81,9 +81,11 @@ public final class OwnMargins {
 
     /** With which the position meets its initial margin, both where it was entered and at the mark. */
     long fullMargin() {
-        long size = Math.abs(position.size());
-        long atEntry = bpsUp(Math.abs(position.cost()), rateBps(size)) + book.slack();
-        return size == 0 ? 0 : Math.max(atEntry, forInitial());
+        return position.size() == 0 ? 0 : Math.max(atEntry(), forInitial());
+    }
+
+    private long atEntry() {
+        return bpsUp(Math.abs(position.cost()), rateBps(Math.abs(position.size()))) + book.slack();
     }
 
     /** Sends the closed part's share of the margin on its way back, and moves the opened part's out of the reserve. */
@@ -118,19 +120,15 @@ public final class OwnMargins {
         choices.setReserve(pool, Math.max(0, Math.min(choices.reserve(pool), forOrders())));
     }
 
-    /** For the start of version 7. It moves no money. */
-    public void divideEveryPool() {
-        choices.forEachIsolatedPool(row -> of(row).divide());
-    }
-
-    private void divide() {
-        long need = need();
-        if (need == 0) {
+    /** For the start of version 7. Of its orders' margin, a position that has lost keeps only what it needs to stay healthy. */
+    void divide() {
+        if (need() == 0) {
             choices.setOwn(pool, choices.margin(pool));
             return;
         }
-        long own = Math.max(money() - need, Math.min(money(), fullMargin()));
-        choices.setOwn(pool, position.size() == 0 ? 0 : own);
+        long size = Math.abs(position.size());
+        long own = Math.max(atEntry(), MarginRates.maintenance(book, size) - position.unrealised(book));
+        choices.setOwn(pool, size == 0 ? 0 : Math.min(money(), own));
         choices.setReserve(pool, Math.max(0, forOrders()));
     }
 
