@@ -133,6 +133,22 @@ class NoGiftsTest {
     }
 
     @Test
+    void aBustOnAnotherBookDoesNotCollectAnIsolatedShortfall() {
+        send.fundInsurance(10_000);
+        send.listing(OTHER_PERPETUAL, InstrumentKind.Perpetual, COINS, 100);
+        send.request(Sender.OPERATOR);
+        send.deposit(alice.account(), DOLLARS, 500);
+        alice.on(OTHER_PERPETUAL).buysFrom(maker.on(OTHER_PERPETUAL), 10, 104);
+        alice.chooses(MarginMode.Isolated, 0);
+        aliceLosesThreeTimesHerMargin();
+
+        send.bust(1, alice.on(OTHER_PERPETUAL), maker, 10, 104);
+
+        assertThat(alice.margin().equity()).isEqualTo(500);
+        assertThat(exchange.core.insuranceFund()).isEqualTo(8_000);
+    }
+
+    @Test
     void aBustDoesNotRefundWhatDeleveragingHasTaken() {
         aliceLosesThreeTimesHerMargin();
 

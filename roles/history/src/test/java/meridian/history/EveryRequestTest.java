@@ -52,8 +52,11 @@ class EveryRequestTest {
     void theRowsAddUpToTheCoresBalancesPositionsAndOpenOrders() throws SQLException {
         Set<Integer> cargoes = new HashSet<>();
         Set<String> seen = new HashSet<>();
-        for (int seed = 1; seed <= 12; seed++) {
-            int offset = seed > 8 ? SequenceGenerator.VERSION_SIX : seed > 4 ? SequenceGenerator.VERSION_FIVE : 0;
+        int[] offsets = {
+            0, SequenceGenerator.VERSION_FIVE, SequenceGenerator.VERSION_SIX, SequenceGenerator.VERSION_SEVEN
+        };
+        for (int seed = 1; seed <= 4 * offsets.length; seed++) {
+            int offset = offsets[(seed - 1) / 4];
             GeneratedVenue venue = new GeneratedVenue(offset + seed, RECORDS, true, Feature.values());
             Database database = database("seed-" + seed);
             Core core = write(venue, database, 0, RECORDS);

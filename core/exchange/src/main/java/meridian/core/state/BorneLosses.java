@@ -15,6 +15,10 @@ public final class BorneLosses extends KeyedTable {
     static final long BYTES = 80;
 
     private static final long EARMARK = 1L << Integer.SIZE;
+    private static final long BOOK = EARMARK << 1;
+    /** Any trade may have caused a cross pool's loss, but only those of its book an isolated pool's. */
+    private static final int EVERY_BOOK = 0;
+
     private static final Layout LAYOUT = Layout.chained("borneLoss", 8);
     private static final Column AMOUNT = LAYOUT.number("amount");
     /** No later execution can have caused it. */
@@ -30,14 +34,23 @@ public final class BorneLosses extends KeyedTable {
         state.passing.add(this, AMOUNT, LAST_EXECUTION);
     }
 
-    /** What others have borne for the account's family, if that execution may have been the cause. */
-    public long since(int account, long executionId) {
-        int row = find(state.subAccounts.headOf(account));
-        return row == NONE || executionId > get(row, LAST_EXECUTION) ? 0 : get(row, AMOUNT);
+    /** What others have borne for the account's family, as far as that execution on that book may have been the cause. */
+    public long since(int account, int book, long executionId) {
+        return since(key(account, book), executionId) + since(key(account, EVERY_BOOK), executionId);
     }
 
-    public void note(int account, long change) {
-        change(state.subAccounts.headOf(account), change, change > 0 ? state.venue.executions() : 0);
+    public void note(int account, int pool, long amount) {
+        if (amount > 0) {
+            int book = pool == MarginChoices.CROSS ? EVERY_BOOK : state.choices.book(pool);
+            change(key(account, book), amount, state.venue.executions());
+        }
+    }
+
+    /** At most what {@link #since} gives. */
+    public void repay(int account, int book, long executionId, long amount) {
+        long ofBook = Math.min(amount, since(key(account, book), executionId));
+        change(key(account, book), -ofBook, 0);
+        change(key(account, EVERY_BOOK), ofBook - amount, 0);
     }
 
     public long earmark(int account) {
@@ -59,6 +72,15 @@ public final class BorneLosses extends KeyedTable {
     public void clear() {
         forEach(this::forget);
         earmarked = 0;
+    }
+
+    private long key(int account, int book) {
+        return book * BOOK | state.subAccounts.headOf(account);
+    }
+
+    private long since(long key, long executionId) {
+        int row = find(key);
+        return row == NONE || executionId > get(row, LAST_EXECUTION) ? 0 : get(row, AMOUNT);
     }
 
     private long amount(long key) {

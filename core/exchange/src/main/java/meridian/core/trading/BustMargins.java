@@ -91,7 +91,7 @@ final class BustMargins {
             return new Effect(gain, 0, 0, topUp, lack - topUp);
         }
         long toFees = Math.min(Math.max(0, gain), state.debts.total(id, Assets.MARGIN_ASSET) - ofRelative.toFees());
-        long owedToFund = state.losses.since(id, executionId) - ofRelative.toFund();
+        long owedToFund = state.losses.since(id, perpetual.id(), executionId) - ofRelative.toFund();
         long toFund = Math.min(Math.max(0, gain) - toFees, owedToFund);
         long kept = gain - toFees - toFund;
         long before = pool == CROSS ? position.exposure() : Math.abs(position.size());

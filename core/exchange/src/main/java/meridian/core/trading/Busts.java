@@ -167,7 +167,7 @@ public final class Busts {
         repay(trade, id, MARGIN_ASSET, party.effect.toFees());
         long toFund = party.effect.toFund();
         if (toFund > 0) {
-            state.losses.note(id, -toFund);
+            state.losses.repay(id, book.id(), trade.executionId(), toFund);
             state.venue.addInsurance(toFund);
             updates.credit(account, MARGIN_ASSET, -toFund, ChangeCause.InsurancePayment, AccountUpdates.NO_REFERENCE);
         }

@@ -204,7 +204,7 @@ public final class Liquidations {
             close(perpetual, proposal);
             closed = closeout.ticket.order.filled();
             penalty = closeout.penalty();
-            state.losses.note(account.id(), Math.max(0, closeout.conceded() - penalty));
+            state.losses.note(account.id(), pool, closeout.conceded() - penalty);
             closeout.end();
             if (closed > 0) {
                 updates.positionChanged(account, perpetual.id(), ChangeCause.Liquidation, Sides.signed(side, closed));

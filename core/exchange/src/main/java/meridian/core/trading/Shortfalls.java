@@ -42,7 +42,7 @@ public final class Shortfalls {
             return 0;
         }
         moveToFund(account, pool, -shortfall, ChangeCause.InsurancePayment);
-        state.losses.note(account.id(), shortfall);
+        state.losses.note(account.id(), pool, shortfall);
         if (pool == CROSS) {
             state.losses.setEarmark(account.id(), 0);
         }

@@ -125,7 +125,7 @@ public final class Recorder implements RecordHandler {
             case QuoteAcceptedDecoder.TEMPLATE_ID -> quotes.onAccepted(batch, key);
             case OrderFilledDecoder.TEMPLATE_ID -> trades.onFilled(batch, key, message, offset);
             case LiquidatedDecoder.TEMPLATE_ID -> trades.onLiquidated(batch, key, message, offset);
-            case BalanceChangedDecoder.TEMPLATE_ID -> trades.onBalanceChanged(batch, key, message, offset);
+            case BalanceChangedDecoder.TEMPLATE_ID -> trades.onBalanceChanged(batch, key, message, offset, request);
             case DoneDecoder.TEMPLATE_ID -> operations.onDone(batch, request);
             case InstrumentUpdateDecoder.TEMPLATE_ID -> onUpdate(key, message, offset);
             default -> {}

@@ -3,6 +3,7 @@ package meridian.history.rows;
 import java.math.BigInteger;
 import meridian.core.Core;
 import meridian.core.view.Listing;
+import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BalanceChangedDecoder;
 import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.Flag;
@@ -10,6 +11,7 @@ import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.LiquidatedDecoder;
 import meridian.protocol.sbe.Liquidity;
 import meridian.protocol.sbe.MessageHeaderDecoder;
+import meridian.protocol.sbe.MoveFundsDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.Side;
 import org.agrona.DirectBuffer;
@@ -96,21 +98,33 @@ final class TradeRows {
     }
 
     /** Only for the changes whose amounts no request or other response has. */
-    void onBalanceChanged(Batch batch, int sessionId, DirectBuffer response, int offset) {
-        change.wrapAndApplyHeader(response, offset, header);
-        if (change.cause() == ChangeCause.FundCap && change.isCopy() == Flag.No) {
-            int fund = VenueAccount.INSURANCE.id();
-            payMargin(batch, ChangeCause.FundCap, fund, accountOf(sessionId), Math.max(0, change.amount()));
-            payMargin(batch, ChangeCause.FundCap, accountOf(sessionId), fund, Math.max(0, -change.amount()));
-        } else if (change.cause() == ChangeCause.Bust && change.isCopy() == Flag.No) {
+    void onBalanceChanged(Batch batch, int sessionId, DirectBuffer response, int offset, DirectBuffer request) {
+        if (change.wrapAndApplyHeader(response, offset, header).isCopy() == Flag.Yes) {
+            return;
+        }
+        int fund = VenueAccount.INSURANCE.id();
+        ChangeCause cause = change.cause();
+        long amount = change.amount();
+        switch (cause) {
+            case FundCap -> {
+                payMargin(batch, cause, fund, accountOf(sessionId), Math.max(0, amount));
+                payMargin(batch, cause, accountOf(sessionId), fund, Math.max(0, -amount));
+            }
+            // What a bust repays. Payments by the fund are in Liquidated.
+            case InsurancePayment -> payMargin(batch, cause, accountOf(sessionId), fund, Math.max(0, -amount));
             // Even for 0, since it is this row that names the busted execution.
-            batch.transfer(
-                            ChangeCause.Bust.name(),
-                            VenueAccount.FEES.id(),
-                            accountOf(sessionId),
-                            change.assetId(),
-                            change.amount())
-                    .add(Long.toString(change.reference()));
+            case Bust ->
+                batch.transfer(cause.name(), VenueAccount.FEES.id(), accountOf(sessionId), change.assetId(), amount)
+                        .add(Long.toString(change.reference()));
+            case SubAccountTransfer -> {
+                boolean isGathered = Envelope.templateId(request, 0) != MoveFundsDecoder.TEMPLATE_ID;
+                if (isGathered && amount > 0) {
+                    int from = (int) change.reference();
+                    batch.transfer(cause.name(), from, accountOf(sessionId), change.assetId(), amount)
+                            .addNulls(1);
+                }
+            }
+            default -> {}
         }
     }
 
