@@ -198,6 +198,10 @@ final class Account {
         return assetId == Numbers.MARGIN_ASSET ? Math.min(unheld, equity() - cross.listed()) : unheld;
     }
 
+    Account head() {
+        return parent == null ? this : parent;
+    }
+
     boolean isSpared() {
         return venue.nowNanos < sparedUntilNanos;
     }

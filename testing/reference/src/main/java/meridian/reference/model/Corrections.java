@@ -77,12 +77,11 @@ final class Corrections {
         Account account = venue.account(deposit.accountId());
         Asset asset = venue.asset(deposit.assetId());
         require(asset.id != MARGIN_ASSET || !account.isUnpriced(venue), RejectReason.StaleIndex);
-        Payment loss = unlessFree(account, asset.id, deposit.amount(), null);
+        Payment loss = unlessFree(account, asset.id, deposit.amount(), null, null);
         requireBearable(List.of(loss), asset.id, 0);
         if (venue.finalVersion >= 7 && loss.amount() > 0) {
             venue.memory.check(counts -> counts.transfers += 2);
-            venue.memory.apply(counts -> counts.transfers++);
-            transfers.steps.onLoss(account, asset.id, loss.amount());
+            venue.debts.add(account, asset.id, loss.amount());
         }
 
         venue.count(loss.amount() > 0 ? Case.REVERSAL_AT_A_LOSS : Case.DEPOSIT_REVERSED);
@@ -111,14 +110,13 @@ final class Corrections {
                 RejectReason.StaleIndex);
         List<Payment> payments = book.perpetual
                 ? onAPerpetual(trade, buyer.position(book), seller.position(book), buyer, seller)
-                : List.of(
-                        unlessFree(buyer, book.base.id, book.baseAtoms(trade.quantity()), seller),
-                        unlessFree(seller, book.quote.id, trade.notional() - trade.sellerFee(), buyer));
+                : onSpot(trade, book, buyer, seller);
+        boolean areRelatives = venue.version >= 7 && buyer.head() == seller.head();
         for (Payment payment : payments) {
-            if (payment.amount() > payment.most) {
+            long most = areRelatives ? 0 : payment.most;
+            if (payment.amount() > most) {
                 venue.count(Case.BUST_WOULD_PAY_MARGIN);
-                throw new Rejection(
-                        RejectReason.InsufficientMargin, payment.account.id, payment.most, payment.amount());
+                throw new Rejection(RejectReason.InsufficientMargin, payment.account.id, most, payment.amount());
             }
         }
         requireBearable(payments, book.quote.id, trade.buyerFee() + trade.sellerFee());
@@ -167,6 +165,13 @@ final class Corrections {
                 && trade.buyerFee() + trade.sellerFee() >= 0;
     }
 
+    private List<Payment> onSpot(BustTradeDecoder trade, Instrument book, Account buyer, Account seller) {
+        Payment ofBuyer = unlessFree(buyer, book.base.id, book.baseAtoms(trade.quantity()), seller, null);
+        return List.of(
+                ofBuyer,
+                unlessFree(seller, book.quote.id, trade.notional() - trade.sellerFee(), buyer, ofBuyer.gathering));
+    }
+
     private List<Payment> onAPerpetual(
             BustTradeDecoder trade, Position bought, Position sold, Account buyer, Account seller) {
         long quantity = trade.quantity();
@@ -181,14 +186,7 @@ final class Corrections {
                     forLack(trade, buyer, bought, -quantity, trade.notional() + trade.buyerFee(), seller, null);
             return List.of(
                     ofBuyer,
-                    forLack(
-                            trade,
-                            seller,
-                            sold,
-                            quantity,
-                            trade.sellerFee() - trade.notional(),
-                            buyer,
-                            ofBuyer.gathering));
+                    forLack(trade, seller, sold, quantity, trade.sellerFee() - trade.notional(), buyer, ofBuyer));
         }
         return List.of(
                 forMargin(buyer, bought, -quantity, trade.notional() + trade.buyerFee()),
@@ -203,7 +201,7 @@ final class Corrections {
             long change,
             long money,
             Account otherSide,
-            Gathering earlier) {
+            Payment earlier) {
         Instrument book = position.instrument;
         long size = position.size + change;
         if (Long.signum(size) == Long.signum(change)) {
@@ -225,8 +223,12 @@ final class Corrections {
                 : Math.max(position.buys + Math.max(size, 0), position.sells + Math.max(-size, 0));
         long equity = pool.equity();
         long whole = book.down(book.mark(), size) - book.down(book.mark(), position.size) + money;
-        long toFees = venue.bustDebts.dueToFees(account, MARGIN_ASSET, whole);
-        long toFund = venue.bustDebts.dueToFund(pool, trade.executionId(), whole - toFees);
+        boolean followsARelative = earlier != null && earlier.account.head() == account.head();
+        long owedToFees = venue.debts.owed(account, MARGIN_ASSET, 0) - (followsARelative ? earlier.toFees : 0);
+        long owedToFund =
+                venue.borneLosses.owed(account, book, trade.executionId()) - (followsARelative ? earlier.toFund : 0);
+        long toFees = Numbers.clamp(whole, 0, owedToFees);
+        long toFund = Numbers.clamp(whole - toFees, 0, owedToFund);
         long gain = whole - toFees - toFund;
         long lack = Math.max(
                 lack(equity, gain, 0),
@@ -249,7 +251,13 @@ final class Corrections {
             topUp = Numbers.clamp(
                     account.freeAtListedRates(MARGIN_ASSET), 0, after > before ? Math.max(lack, atChosenRate) : lack);
         }
-        Gathering gathering = new Gathering(account, MARGIN_ASSET, Math.max(0, lack - topUp), otherSide, earlier);
+        Gathering gathering = new Gathering(
+                account,
+                MARGIN_ASSET,
+                Math.max(0, lack - topUp),
+                otherSide,
+                pool,
+                earlier == null ? null : earlier.gathering);
         return new Payment(account, MARGIN_ASSET, gathering, topUp, Math.max(0, -whole), toFees, toFund);
     }
 
@@ -259,8 +267,32 @@ final class Corrections {
     }
 
     private void repayOnSpot(Account account, int assetId, long gain, long executionId) {
-        venue.bustDebts.repayFees(
-                account.cross, assetId, venue.bustDebts.dueToFees(account, assetId, gain), executionId, outputs);
+        repayFees(account.cross, assetId, Math.min(gain, venue.debts.owed(account, assetId, 0)), executionId);
+    }
+
+    /** @param pool the cross pool, unless the bust is on an isolated book */
+    private void repayFees(Pool pool, int assetId, long amount, long executionId) {
+        if (amount > 0) {
+            venue.count(Case.BUST_REPAID);
+            venue.debts.repay(pool.account, assetId, 0, amount);
+            venue.asset(assetId).fees += amount;
+            if (pool.isolated == null) {
+                venue.credit(pool.account, assetId, -amount);
+            } else {
+                venue.leverages.credit(pool, -amount);
+            }
+            outputs.balanceChanged(pool.account, assetId, ChangeCause.Bust, -amount, executionId);
+        }
+    }
+
+    private void repayFund(Pool pool, Instrument book, long amount, long executionId) {
+        if (amount > 0) {
+            venue.count(Case.BUST_REPAYS_THE_FUND);
+            venue.borneLosses.repay(pool.account, book, executionId, amount);
+            venue.insuranceFund += amount;
+            venue.leverages.credit(pool, -amount);
+            outputs.balanceChanged(pool.account, MARGIN_ASSET, ChangeCause.InsurancePayment, -amount, 0);
+        }
     }
 
     private Payment forMargin(Account account, Position position, long change, long money) {
@@ -284,12 +316,13 @@ final class Corrections {
         long lack = Math.max(0, Math.max(initial - excused, maintenance) - equity);
         long topUp = position.isIsolated() ? Math.min(lack, account.available()) : 0;
         return new Payment(
-                account, MARGIN_ASSET, new Gathering(account, MARGIN_ASSET, lack - topUp, null, null), topUp);
+                account, MARGIN_ASSET, new Gathering(account, MARGIN_ASSET, lack - topUp, null, null, null), topUp);
     }
 
-    private Payment unlessFree(Account account, int assetId, long amount, Account otherSide) {
+    private Payment unlessFree(Account account, int assetId, long amount, Account otherSide, Gathering earlier) {
         long free = venue.version >= 7 ? account.freeAtListedRates(assetId) : account.free(assetId);
-        Gathering gathering = new Gathering(account, assetId, amount - Numbers.clamp(free, 0, amount), otherSide, null);
+        Gathering gathering =
+                new Gathering(account, assetId, amount - Numbers.clamp(free, 0, amount), otherSide, null, earlier);
         return new Payment(account, assetId, gathering, 0);
     }
 
@@ -321,7 +354,7 @@ final class Corrections {
     private void pay(Payment payment, Instrument book, long executionId) {
         Position position = payment.account.position(book);
         payment.gathering.move(outputs);
-        venue.bustDebts.onPayment(payment.account, payment.assetId, payment.amount());
+        venue.debts.add(payment.account, payment.assetId, payment.amount());
         venue.asset(payment.assetId).fees -= payment.amount();
         venue.credit(payment.account, payment.assetId, payment.amount());
         if (position.isIsolated()) {
@@ -332,8 +365,8 @@ final class Corrections {
         }
         outputs.balanceChanged(payment.account, payment.assetId, ChangeCause.Bust, payment.amount(), executionId);
         Pool pool = payment.account.poolOf(book);
-        venue.bustDebts.repayFees(pool, MARGIN_ASSET, payment.toFees, executionId, outputs);
-        venue.bustDebts.repayFund(pool, payment.toFund, outputs);
+        repayFees(pool, MARGIN_ASSET, payment.toFees, executionId);
+        repayFund(pool, book, payment.toFund, executionId);
     }
 
     private void undo(Order order, Settlement.Execution execution, long fee, Payment payment) {

@@ -17,20 +17,23 @@ final class Gathering {
     private final Venue venue;
     private final Account account;
     private final int assetId;
+    private final Gathering earlier;
     private final List<Account> family;
     private final List<Part> parts = new ArrayList<>();
     private long lacking;
 
     /**
      * @param otherSide of a bust, or null in a reversal
+     * @param busted the account's pool on the bust's perpetual, or null
      * @param earlier the buyer's, if this is the seller's, and otherwise null
      */
-    Gathering(Account account, int assetId, long lack, Account otherSide, Gathering earlier) {
+    Gathering(Account account, int assetId, long lack, Account otherSide, Pool busted, Gathering earlier) {
         this.venue = account.venue;
         this.account = account;
         this.assetId = assetId;
         lacking = lack;
-        Account head = account.parent == null ? account : account.parent;
+        Account head = account.head();
+        this.earlier = earlier != null && earlier.assetId == assetId ? earlier : null;
         family = Stream.concat(Stream.of(head), head.subAccounts.stream())
                 .filter(each -> each == account
                         || (venue.version >= 7 && each != otherSide && !venue.backstop.isTheFunds(each)))
@@ -39,12 +42,14 @@ final class Gathering {
         List<Account> priced = family.stream().filter(this::isPriced).toList();
         for (Account giver : priced) {
             if (giver != account) {
-                long taken = earlier != null && earlier.assetId == assetId ? earlier.takenFrom(giver) : 0;
-                take(giver.cross, giver.freeAtListedRates(assetId) - taken);
+                take(giver.cross, giver.freeAtListedRates(assetId));
             }
         }
-        if (venue.version >= 7 && otherSide == null && assetId == MARGIN_ASSET) {
-            priced.stream().flatMap(giver -> giver.pools().stream().skip(1)).forEach(this::takeFromIsolated);
+        if (venue.version >= 7 && assetId == MARGIN_ASSET) {
+            priced.stream()
+                    .flatMap(giver -> giver.pools().stream().skip(1))
+                    .filter(pool -> pool != busted)
+                    .forEach(this::takeFromIsolated);
         }
     }
 
@@ -85,9 +90,9 @@ final class Gathering {
         return assetId != MARGIN_ASSET || !each.isUnpriced(venue);
     }
 
-    private long takenFrom(Account giver) {
+    private long takenFrom(Pool pool) {
         return parts.stream()
-                .filter(part -> part.from == giver.cross)
+                .filter(part -> part.from == pool)
                 .mapToLong(Part::amount)
                 .sum();
     }
@@ -100,7 +105,7 @@ final class Gathering {
     }
 
     private void take(Pool from, long offered) {
-        long amount = Math.min(lacking, offered);
+        long amount = Math.min(lacking, offered - (earlier == null ? 0 : earlier.takenFrom(from)));
         if (amount > 0) {
             parts.add(new Part(from, amount));
             lacking -= amount;

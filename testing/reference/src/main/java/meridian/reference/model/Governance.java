@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -188,9 +189,13 @@ final class Governance {
         venue.instruments
                 .values()
                 .forEach(book -> book.hasTooFewFeeds = book.perpetual && book.feeds.sessionIds.size() < 3);
-        venue.everyAccount.forEach(
-                account -> account.pools().stream().skip(1).forEach(pool -> pool.own.onActivation()));
+        forEachIsolatedPool(OwnMargin::onActivation);
         venue.sessions.values().forEach(session -> session.ordersByRef.values().forEach(Order::judgeWhetherWhole));
+    }
+
+    private void forEachIsolatedPool(Consumer<OwnMargin> action) {
+        venue.everyAccount.forEach(
+                account -> account.pools().stream().skip(1).forEach(pool -> action.accept(pool.own)));
     }
 
     private void moveTo(int clusterVersion) {
@@ -204,9 +209,12 @@ final class Governance {
         }
         venue.anyVersionChangeAt = clusterVersion != venue.version ? venue.sequence : venue.anyVersionChangeAt;
         boolean beginsSeven = clusterVersion == 7 && venue.version < 7;
+        boolean endsSeven = clusterVersion < 7 && venue.version == 7;
         venue.version = clusterVersion;
         if (beginsSeven) {
             beginVersionSeven();
+        } else if (endsSeven) {
+            forEachIsolatedPool(OwnMargin::onRollback);
         }
         venue.memory.onVersion(clusterVersion);
     }

@@ -2,7 +2,6 @@ package meridian.reference.model;
 
 import static meridian.reference.model.Rejection.require;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,27 +19,10 @@ import meridian.protocol.sbe.WithdrawDecoder;
 final class HoldSteps {
     private static final Pattern STEP = Pattern.compile("(held|end|void):(\\d{6}):(.+)");
 
-    private static final class Debt {
-        final long sequence;
-        long amount;
-
-        Debt(long sequence, long amount) {
-            this.sequence = sequence;
-            this.amount = amount;
-        }
-    }
-
-    private record Debtor(Account head, int assetId) {
-        static Debtor of(Account account, int assetId) {
-            return new Debtor(account.parent == null ? account : account.parent, assetId);
-        }
-    }
-
     private final Venue venue;
     private final LongFunction<Transfers.Contents> transfers;
     private final Set<Long> reserved = new HashSet<>();
     private final Map<Long, Long> sequencesOfWithdrawals = new HashMap<>();
-    private final Map<Debtor, List<Debt>> debts = new HashMap<>();
 
     HoldSteps(Venue venue, LongFunction<Transfers.Contents> transfers) {
         this.venue = venue;
@@ -98,40 +80,30 @@ final class HoldSteps {
                     default -> withdraws && !ownAccount;
                 },
                 RejectReason.InvalidField);
-        require(
-                !withdraws
-                        || !step.name.equals("end")
-                        || debtsOf(step, contents.assetId()).isEmpty(),
-                RejectReason.LossUnpaid);
+        require(!withdraws || !step.name.equals("end") || owed(step, contents.assetId()) == 0, RejectReason.LossUnpaid);
         venue.count(Case.STEP_OF_A_HOLD);
-    }
-
-    void onLoss(Account account, int assetId, long amount) {
-        debts.computeIfAbsent(Debtor.of(account, assetId), first -> new ArrayList<>())
-                .add(new Debt(venue.sequence, amount));
     }
 
     /** For a deposit that has been carried out. Returns what it repays. */
     long repay(Reference reference, Transfers.Contents deposit) {
-        long left = deposit.amount();
-        if (isStep(reference) && Step.of(reference).name.equals("end")) {
-            for (Debt debt : debtsOf(Step.of(reference), deposit.assetId())) {
-                long part = Math.min(left, debt.amount);
-                debt.amount -= part;
-                left -= part;
-            }
+        if (!isStep(reference) || !Step.of(reference).name.equals("end")) {
+            return 0;
         }
-        return deposit.amount() - left;
+        Step step = Step.of(reference);
+        long amount = Math.min(deposit.amount(), owed(step, deposit.assetId()));
+        if (amount > 0) {
+            venue.debts.repay(venue.account(step.accountId), deposit.assetId(), heldAt(step), amount);
+        }
+        return amount;
     }
 
-    private List<Debt> debtsOf(Step step, int assetId) {
+    private long owed(Step step, int assetId) {
         Account account = venue.accounts.get(step.accountId);
-        long heldAt = sequencesOfWithdrawals.getOrDefault(step.holdNumber, 0L);
-        return account == null
-                ? List.of()
-                : debts.getOrDefault(Debtor.of(account, assetId), List.of()).stream()
-                        .filter(debt -> debt.amount > 0 && debt.sequence > heldAt)
-                        .toList();
+        return account == null ? 0 : venue.debts.owed(account, assetId, heldAt(step));
+    }
+
+    private long heldAt(Step step) {
+        return sequencesOfWithdrawals.getOrDefault(step.holdNumber, 0L);
     }
 
     private record Step(String name, int accountId, long holdNumber) {

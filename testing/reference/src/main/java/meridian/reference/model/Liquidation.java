@@ -241,6 +241,7 @@ final class Liquidation {
             penalty = penalty(order);
             venue.leverages.credit(pool, -penalty);
             venue.insuranceFund += penalty;
+            venue.borneLosses.add(pool, conceded - penalty);
             outputs.positionChanged(order, ChangeCause.Liquidation);
             outputs.balanceChanged(account, Numbers.MARGIN_ASSET, ChangeCause.LiquidationPenalty, -penalty, 0);
             venue.countIf(closed > 0 && order.open > 0 && pool.isHealthy(), Case.LIQUIDATION_IN_PART);

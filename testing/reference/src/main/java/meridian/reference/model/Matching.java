@@ -39,7 +39,8 @@ final class Matching {
 
     /** For a trader's order that has been accepted or replaced. Returns how many meetings it had. */
     int enter(Order order) {
-        lookedAt = cancelling.trimBeside(order, CancelReason.ReduceOnly);
+        lookedAt =
+                !venue.releasing && order.willDoNothing() ? 0 : cancelling.trimBeside(order, CancelReason.ReduceOnly);
         if (order.instrument.auction != null && mayCrossItsOwn(order)) {
             return enterBesideItsOwn(order);
         }

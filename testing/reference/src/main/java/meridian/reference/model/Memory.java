@@ -27,7 +27,7 @@ final class Memory {
         long highestTimedId;
         long requestEnds;
         long choices;
-        long bustDebts;
+        long borneLosses;
         long earmarks;
         long transfers;
         long transferTexts;
@@ -46,7 +46,7 @@ final class Memory {
                     + HOLDING_BYTES * mostHoldings
                     + 320 * mostWaiting
                     + 160 * mostTags
-                    + 80 * (mostExpiring + mostAttached + bustDebts + earmarks)
+                    + 80 * (mostExpiring + mostAttached + borneLosses + earmarks)
                     + 64 * (highestProtectedId + highestTimedId)
                     + 32 * requestEnds
                     + (fromVersionSeven ? 224 : 160) * choices
@@ -70,7 +70,7 @@ final class Memory {
             copy.highestTimedId = highestTimedId;
             copy.requestEnds = requestEnds;
             copy.choices = choices;
-            copy.bustDebts = bustDebts;
+            copy.borneLosses = borneLosses;
             copy.earmarks = earmarks;
             copy.transfers = transfers;
             copy.transferTexts = transferTexts;

@@ -192,6 +192,11 @@ final class Order {
         return timeInForce == TimeInForce.GoodTillCancel || timeInForce == TimeInForce.PostOnly;
     }
 
+    /** From version 7, such an order takes nothing from the account's others, unless it is a stop that is being released. */
+    boolean willDoNothing() {
+        return account.venue.version >= 7 && !mayRest() && crossed() == null;
+    }
+
     boolean crosses(long restingPrice) {
         return buys() ? price >= restingPrice : price <= restingPrice;
     }

@@ -93,16 +93,35 @@ final class OwnMargin {
 
     void onActivation() {
         Position position = pool.isolated;
-        long need = need();
-        if (need == 0) {
+        long size = Math.abs(position.size);
+        if (need() == 0) {
             amount = pool.margin;
-        } else {
-            pool.account.venue.count(Case.OWN_MARGIN_AT_ACTIVATION);
-            amount = position.size == 0
-                    ? 0
-                    : Math.max(money() - need, Math.min(money(), fullMargin(position::initialRate)));
+            reserve = 0;
+            return;
         }
+        pool.account.venue.count(Case.OWN_MARGIN_AT_ACTIVATION);
+        long atEntry = ceil(Math.abs(position.cost), position.initialRate(size), BPS) + position.instrument.slack();
+        amount = size == 0
+                ? 0
+                : Math.min(money(), Math.max(atEntry, position.maintenanceMargin(size) - position.unrealised()));
         reserve = Math.max(0, money() - amount);
+        reserve += take(unreserved());
+    }
+
+    /** Version 6 is active again. */
+    void onRollback() {
+        Position position = pool.isolated;
+        if (!pool.isHealthy()) {
+            long initial = position.listedInitialMargin(position.exposure());
+            take(Math.min(initial - pool.equity(), initial - position.listedInitialMargin(Math.abs(position.size))));
+        }
+    }
+
+    private long take(long wanted) {
+        Venue venue = pool.account.venue;
+        long taken = pool.account.isUnpriced(venue) ? 0 : Numbers.clamp(wanted, 0, pool.account.available());
+        venue.leverages.move(pool, taken);
+        return taken;
     }
 
     long unreserved() {

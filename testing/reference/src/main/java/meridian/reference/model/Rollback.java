@@ -55,7 +55,7 @@ final class Rollback {
             book.clearedThroughId = 0;
         }
         venue.everyAccount.forEach(account -> account.sparedUntilNanos = 0);
-        venue.bustDebts.forget();
+        venue.borneLosses.forget();
         venue.earmarks.forget();
     }
 

@@ -1,6 +1,7 @@
 package meridian.reference.model;
 
 import java.util.List;
+import meridian.protocol.sbe.TimeInForce;
 
 /** Which orders keep a protective stop from a price at which it would fill more (section 12, "Releasing from version 7", point 5). */
 final class RoomForStop {
@@ -16,7 +17,7 @@ final class RoomForStop {
     }
 
     /** Empty if no room is to be made. */
-    List<Order> ordersInTheWay(long aim, boolean hasPassed) {
+    List<Order> ordersInTheWay(long aim, TimeInForce asked, boolean hasPassed) {
         if (stop.position.isIsolated() || !stop.position.isClosedBy(stop.side, stop.open)) {
             return List.of();
         }
@@ -25,7 +26,7 @@ final class RoomForStop {
             return List.of();
         }
         long withRoom = filledAt(stop.milder(aim, new Risk(venue).affordablePrice(stop, alone::budget)));
-        if (withRoom <= (hasPassed ? filledAt(stop.price) : 0)) {
+        if ((couldRest(aim, asked, alone) ? stop.open : withRoom) <= (hasPassed ? filledAt(stop.price) : 0)) {
             return List.of();
         }
         return stop.account.sessions.stream()
@@ -35,6 +36,16 @@ final class RoomForStop {
                         order.isPlainAndActive() && order.pool() == stop.pool() && !order.instrument.isFrozen())
                 .limit(Cancelling.MAX_PER_RECORD)
                 .toList();
+    }
+
+    private boolean couldRest(long aim, TimeInForce asked, ClosingFigures alone) {
+        Order trial = new Order(stop.id, stop.account, stop.instrument, stop.side, aim, stop.open);
+        trial.session = stop.session;
+        trial.timeInForce = asked;
+        trial.setReservation(venue);
+        return trial.mayRest()
+                && trial.hold() <= alone.budget(trial)
+                && alone.equity() - trial.hold() >= alone.maintenance();
     }
 
     private long filledAt(long price) {

@@ -103,7 +103,7 @@ final class Settlement {
         venue.countIf(payment > 0 && pool.isolated != null, Case.ISOLATED_SHORTFALL);
         venue.leverages.credit(pool, payment);
         venue.insuranceFund -= payment;
-        venue.bustDebts.onShortfall(pool, payment);
+        venue.borneLosses.add(pool, payment);
         if (payment > 0) {
             venue.earmarks.onShortfallPaid(pool);
         }

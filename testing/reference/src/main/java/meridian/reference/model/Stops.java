@@ -153,8 +153,11 @@ final class Stops {
             refusal = refusal(order);
         }
         RoomForStop room = new RoomForStop(venue, order);
-        boolean fallsShort = refusal == null ? order.price != aim : refusal == RejectReason.InsufficientMargin;
-        List<Order> inTheWay = protective && fallsShort ? room.ordersInTheWay(aim, refusal == null) : List.of();
+        boolean fallsShort = refusal == null
+                ? order.price != aim || order.timeInForce != asked.timeInForce
+                : refusal == RejectReason.InsufficientMargin;
+        List<Order> inTheWay =
+                protective && fallsShort ? room.ordersInTheWay(aim, asked.timeInForce, refusal == null) : List.of();
         way.finish(refusal == null && inTheWay.isEmpty(), cancelling);
         if (!inTheWay.isEmpty()) {
             venue.count(Case.ROOM_MADE_FOR_A_STOP);

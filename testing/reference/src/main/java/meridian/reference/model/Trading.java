@@ -149,7 +149,7 @@ final class Trading {
             passed = true;
             venue.count(ifPassed);
         } finally {
-            way.finish(passed, cancelling);
+            way.finish(passed && !order.willDoNothing(), cancelling);
         }
     }
 

@@ -37,7 +37,8 @@ final class Venue {
     final Leverages leverages = new Leverages(this);
     final Backstop backstop = new Backstop(this);
     final Attachments attachments = new Attachments(this);
-    final BustDebts bustDebts = new BustDebts(this);
+    final Debts debts = new Debts(this);
+    final BorneLosses borneLosses = new BorneLosses(this);
     final Earmarks earmarks = new Earmarks(this);
     final long[] caseCounts = new long[Case.values().length];
     /** 0 before Genesis. */
