@@ -31,4 +31,5 @@ A cancel names its hold, however old. So the loss is remembered, and the cancel 
 ## Keys that differ
 
 The skeleton of a reference drops all punctuation, so `9-11` and `91-1` were refused as one retyped. Keeping punctuation would let `2027-0114-77` pass for another than `2027011477`.
-Now the places at which digits are parted are remembered, and two texts are alike if one's places include the other's. A program's keys all have as many parts, so among them that means equal. Keys that differ only in case stay alike.
+Now the places at which digits are parted are remembered, and two texts differ only if they have as many, at other places. A program's keys all have as many parts.
+We first let them differ unless one's places included the other's, which paid `123-456-789-012` after `1234-5678-9012`. Keys that differ only in case stay alike.

@@ -214,7 +214,15 @@ class BackOfficeTransfersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"9-11,911", "9-11,9/11", "9-11,91 1", "1-2,01-02", "1-2,2-Jan", "2-Jan,1-2", "2027-0114-77,2027-011477"
+    @CsvSource({
+        "9-11,911",
+        "1234-5678-9012,123-456-789-012",
+        "9-11,9/11",
+        "9-11,91 1",
+        "1-2,01-02",
+        "1-2,2-Jan",
+        "2-Jan,1-2",
+        "2027-0114-77,2027-011477"
     })
     void butOneThatWasRetypedIsNot(String first, String second) {
         deposit(alice.account(), 5, first);

@@ -40,7 +40,7 @@ public final class SimilarTransfers extends DenseTable {
         if (one < 0 || other < 0) {
             return one == other || one >= 0 || other >= 0;
         }
-        return (one & other) == one || (one & other) == other;
+        return one == other || Long.bitCount(one) != Long.bitCount(other);
     }
 
     public void remember(Transfer transfer, String text, long shape, long reference) {
