@@ -36,7 +36,6 @@ record Shape(long breaks, String numbers) {
         if (numbers != null && other.numbers != null) {
             return numbers.equals(other.numbers);
         }
-        long shared = breaks & other.breaks;
-        return shared == breaks || shared == other.breaks;
+        return breaks == other.breaks || Long.bitCount(breaks) != Long.bitCount(other.breaks);
     }
 }
