@@ -12,8 +12,20 @@ import meridian.protocol.sbe.WithdrawEncoder;
 
 /** A back office under cluster version 7: holds with their steps in any order, closed numbers, and references that differ only in shape. */
 final class HeldWithdrawals {
-    private static final List<String> SHAPES =
-            List.of("9-11", "91-1", "911", "9-1-1", "12-34-56", "1-234-56", "123-456", "9 11", "1-2", "2-1", "01-02", "2-Jan", "0x9/11.0");
+    private static final List<String> SHAPES = List.of(
+            "9-11",
+            "91-1",
+            "911",
+            "9-1-1",
+            "12-34-56",
+            "1-234-56",
+            "123-456",
+            "9 11",
+            "1-2",
+            "2-1",
+            "01-02",
+            "2-Jan",
+            "0x9/11.0");
 
     private final Dice dice;
     private final World world;
