@@ -14,7 +14,7 @@ A copy of a request can wait in a paused server, or in a socket during a partiti
 | The core remembers each request that it refuses | It misses the server's own refusals, such as an unknown symbol |
 | **Each copy names a number, and a refusal closes that** | Chosen |
 
-The number is a hash of the path, the key and the body, so `"attempt": 2` makes a new one. The core's part is one field, `unless`. After the closing the server tries once more, because another copy may have come just before it.
+The number is a hash of the path, the key, the attempt and, except for a hold, the account, asset and amount in their plainest spelling. So `"attempt": 2` makes a new one. The core's part is one field, `unless`. After the closing the server tries once more, because another copy may have come just before it.
 
 No query says which cluster version is active. So the server sends the field, and sends the request again without it after `FeatureNotActive`. That costs a record for each change until version 7 is active.
 

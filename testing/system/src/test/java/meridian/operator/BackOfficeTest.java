@@ -417,11 +417,17 @@ class BackOfficeTest {
         assertThat(first.post("/deposits", "quin-in", deposit).text("code")).isEqualTo("UnknownAccount");
         succeed("open-account 88000");
         assertThat(second.post("/deposits", "quin-in", deposit).text("code")).isEqualTo("AlreadyRefused");
+        assertThat(second.post("/deposits", "quin-in", money(88_000, "10.00").replace("USD", "usd"))
+                        .text("code"))
+                .isEqualTo("AlreadyRefused");
         assertThat(second.post("/deposits", "quin-in", again(deposit)).status()).isEqualTo(201);
 
         String hold = money(88_000, "15");
         assertThat(first.post("/withdrawals", "quin-out", hold).status()).isEqualTo(422);
         first.post("/deposits", "quin-more", deposit);
+        assertThat(first.post("/withdrawals", "quin-out", money(88_000, "15.00"))
+                        .text("code"))
+                .isEqualTo("AlreadyRefused");
         assertThat(first.post("/withdrawals", "quin-out", again(hold)).text("state"))
                 .isEqualTo("held");
 

@@ -6,10 +6,12 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.math.BigDecimal;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import meridian.client.Decimals;
 import meridian.client.query.ReferenceData.Asset;
 import meridian.operator.office.Errand;
@@ -52,13 +54,19 @@ record Call(Errand errand, String name, String idempotencyKey, JsonNode fields) 
         });
     }
 
-    /** The same for every copy of this request, in whatever order it has its fields. It must never change, or a refusal would be forgotten. */
-    String identity() {
-        SortedMap<String, String> body = new TreeMap<>();
-        fields.properties()
-                .forEach(field -> body.put(field.getKey(), field.getValue().asText()));
-        body.put("attempt", Integer.toString(whole("attempt", 1, MOST_ATTEMPTS, 1)));
-        return String.join("\t", name, idempotencyKey, body.toString());
+    /** The same for every copy of this request, however it spells its fields. It must never change, or a refusal would be forgotten. */
+    String identity(List<String> namingFields) {
+        return Stream.concat(
+                        Stream.of(name, idempotencyKey, Integer.toString(whole("attempt", 1, MOST_ATTEMPTS, 1))),
+                        namingFields.stream()
+                                .map(field -> plainest(fields.path(field).asText())))
+                .collect(Collectors.joining("\t"));
+    }
+
+    private static String plainest(String value) {
+        return AMOUNT.matcher(value).matches()
+                ? new BigDecimal(value).stripTrailingZeros().toPlainString()
+                : value.toUpperCase(Locale.ROOT);
     }
 
     String text(String field) {

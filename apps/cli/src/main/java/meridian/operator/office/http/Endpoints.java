@@ -30,6 +30,9 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
     private static final int HIGHEST_RATE = 1_000_000_000;
     private static final List<String> MONEY = List.of("account", "asset", "amount", "attempt");
 
+    /** A deposit to an account that was lost is another request once it names the customer's new one. */
+    private static final List<String> NAMING_FIELDS = List.of("account", "asset", "amount");
+
     record Route(String method, String path, Pattern pattern, List<String> fields, Function<Call, Reply> answer) {
         Route(String method, String path, List<String> fields, Function<Call, Reply> answer) {
             this(method, path, Pattern.compile(path.replaceAll("\\{\\w+}", "([^/]+)")), fields, answer);
@@ -80,7 +83,7 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
 
     private static Function<Call, Reply> finalised(String kind, Function<Call, Reply> change) {
         return call -> FinalRefusals.of(
-                call.errand(), kind + " " + call.identity(), Optional.empty(), () -> change.apply(call));
+                call.errand(), kind + " " + call.identity(NAMING_FIELDS), Optional.empty(), () -> change.apply(call));
     }
 
     private Reply openAccount(Call call) {
@@ -226,7 +229,7 @@ record Endpoints(Members members, Withdrawals withdrawals, EventFeed feed) {
                     + " characters, and must be fit for a path");
         }
         String reference = Withdrawals.requireNotReserved(call.idempotencyKey());
-        return FinalRefusals.of(call.errand(), "hold " + call.identity(), Optional.of(reference), () -> {
+        return FinalRefusals.of(call.errand(), "hold " + call.identity(List.of()), Optional.of(reference), () -> {
             int accountId = customerIn(call);
             Asset asset = call.errand().asset(call.text("asset"));
             Withdrawal withdrawal = new Withdrawal(reference, accountId, asset, call.atomsOf(asset));
