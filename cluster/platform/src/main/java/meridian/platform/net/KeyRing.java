@@ -57,10 +57,10 @@ record KeyRing(
                 Tls.forLinks(SslContextBuilder.forServer(key, own)),
                 Tls.forAdminPorts(connecting),
                 // Anybody may ask whether a node is ready.
-                Tls.forAdminPorts(SslContextBuilder.forServer(key, own)
+                Tls.forAdminServer(SslContextBuilder.forClient()
+                        .keyManager(key, own)
                         .trustManager(Stream.concat(operators.stream(), nodes.stream())
-                                .toList())
-                        .clientAuth(ClientAuth.OPTIONAL)),
+                                .toList())),
                 nodes,
                 operators,
                 signer.isPresent(),

@@ -1,6 +1,8 @@
 package meridian.platform.net;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.IdentityCipherSuiteFilter;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
@@ -36,6 +38,11 @@ public final class Tls {
 
     /** The default adds ML-KEM, which makes a crowd's handshakes dearer at both ends (journal/343). Ports and nodes still use it. */
     private static final String[] CLIENTS_GROUPS = {"x25519", "secp256r1"};
+
+    private static final String PROTOCOL = "TLSv1.3";
+
+    /** Netty passes each key through a store in memory, with no password. The default kind would stretch that 10,000 times, twice. */
+    private static final String KEY_STORE = "JKS";
 
     private final Supplier<? extends Trust> trust;
 
@@ -123,9 +130,25 @@ public final class Tls {
         return (JdkSslContext) build(builder, SslProvider.JDK);
     }
 
+    /**
+     * For an admin port itself, which asks callers for a certificate and lets them do without. Netty's own context for a server starts
+     * Bouncy Castle for a probe, which takes a third of a second. The JDK's serves both ends.
+     */
+    static SslContext forAdminServer(SslContextBuilder asForAClient) {
+        return new JdkSslContext(
+                forAdminPorts(asForAClient).context(),
+                false,
+                null,
+                IdentityCipherSuiteFilter.INSTANCE,
+                null,
+                ClientAuth.OPTIONAL,
+                new String[] {PROTOCOL},
+                false);
+    }
+
     private static SslContext build(SslContextBuilder builder, SslProvider provider) {
         try {
-            return builder.sslProvider(provider).protocols("TLSv1.3").build();
+            return builder.sslProvider(provider).protocols(PROTOCOL).keyStoreType(KEY_STORE).build();
         } catch (SSLException e) {
             throw new UncheckedIOException("cannot use the keys: " + e.getMessage(), e);
         }

@@ -2,6 +2,8 @@ package meridian.operator.keys;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
@@ -30,15 +32,7 @@ class StartWithKeysTest {
             value = "P20: a front end loads and interprets too much code before it takes a login",
             withExceptions = AssertionError.class)
     void aFrontEndIsReadyInTimeOnHalfAProcessor() {
-        ClusterLayout layout = new ClusterLayout(directory.resolve("venue"))
-                .nodes(NodeRole.SEQUENCER, 1)
-                .nodes(NodeRole.RELAY, 1)
-                .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY), 1)
-                .nodes("frontend", Set.of(NodeRole.ORDERS), 1)
-                .set(Setting.GATEWAY_DESKS, 1)
-                .set(Setting.WARM_UP_MS, 0)
-                .withKeys();
-        try (LocalCluster cluster = LocalCluster.create(layout, node -> Launch.supervised())) {
+        try (LocalCluster cluster = LocalCluster.create(layout(), node -> Launch.supervised())) {
             cluster.form(Set.of(FRONT_END));
             cluster.awaitReady(PATIENCE);
             cluster.start(FRONT_END);
@@ -47,5 +41,32 @@ class StartWithKeysTest {
             ProcessHandle process = cluster.process(FRONT_END).handle().orElseThrow();
             assertThat(process.info().totalCpuDuration().orElseThrow()).isLessThan(PROMISED.dividedBy(2));
         }
+    }
+
+    /** Together they took over half a second of each start, and a library can bring either back unnoticed. */
+    @Test
+    void itNeitherStartsBouncyCastleNorStretchesAPassword() throws IOException {
+        Path loaded = directory.resolve("classes");
+        Launch logged = Launch.supervised().withFlags("-Xlog:class+load:file=" + loaded);
+        try (LocalCluster cluster =
+                LocalCluster.create(layout(), node -> node.isFrontEnd() ? logged : Launch.supervised())) {
+            cluster.form(Set.of());
+            cluster.awaitReady(PATIENCE);
+        }
+
+        assertThat(Files.readAllLines(loaded))
+                .anyMatch(line -> line.contains("meridian.platform.net.KeyRing"))
+                .noneMatch(line -> line.contains("org.bouncycastle") || line.contains("PBKDF2KeyImpl"));
+    }
+
+    private ClusterLayout layout() {
+        return new ClusterLayout(directory.resolve("venue"))
+                .nodes(NodeRole.SEQUENCER, 1)
+                .nodes(NodeRole.RELAY, 1)
+                .nodes(Set.of(NodeRole.MATCHING, NodeRole.GATEWAY), 1)
+                .nodes("frontend", Set.of(NodeRole.ORDERS), 1)
+                .set(Setting.GATEWAY_DESKS, 1)
+                .set(Setting.WARM_UP_MS, 0)
+                .withKeys();
     }
 }
