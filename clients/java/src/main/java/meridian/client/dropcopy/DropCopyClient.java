@@ -82,6 +82,11 @@ public final class DropCopyClient extends FixInitiator {
     }
 
     @Override
+    long position() {
+        return next;
+    }
+
+    @Override
     FixWriter addToLogon(FixWriter logon) {
         return logon.text(Tag.TARGET_SUB_ID, Fix.LIFELONG).integer(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, next);
     }

@@ -19,11 +19,16 @@ import org.agrona.DirectBuffer;
 abstract class FixInitiator extends ReplicaConnection {
     private static final int HEARTBEAT_SECONDS = 1;
 
+    /** Damage passes a CheckSum once in 256 times. A message that is unreadable this often was sent so, and always will be. */
+    private static final int MOST_UNREADABLE = 5;
+
     private final int sessionId;
     private final String password;
     private final FixWriter writer;
     private FixReader reader;
     private long lastSent;
+    private long unreadableAt;
+    private int unreadable;
 
     FixInitiator(
             ClientNetwork network,
@@ -43,6 +48,9 @@ abstract class FixInitiator extends ReplicaConnection {
     abstract FixWriter addToLogon(FixWriter logon);
 
     abstract void onMessage(FixMessage message);
+
+    /** It changes whenever the client has got further. */
+    abstract long position();
 
     /** It keeps nothing to resend, so its own numbers start again with each Logon. */
     @Override
@@ -101,6 +109,20 @@ abstract class FixInitiator extends ReplicaConnection {
         if (message.type() == Fix.TEST_REQUEST) {
             send(begin(Fix.HEARTBEAT).text(Tag.TEST_REQ_ID, message.text(Tag.TEST_REQ_ID)));
         }
-        onMessage(message);
+        try {
+            onMessage(message);
+        } catch (FixFormatException e) {
+            onUnreadable(e);
+        }
+    }
+
+    private void onUnreadable(FixFormatException cause) {
+        unreadable = position() == unreadableAt ? unreadable + 1 : 1;
+        unreadableAt = position();
+        if (unreadable < MOST_UNREADABLE) {
+            moveOn(cause.getMessage());
+        } else {
+            giveUp("this library cannot read the venue's next message, and may need an upgrade: " + cause.getMessage());
+        }
     }
 }

@@ -130,6 +130,11 @@ public final class ReportClient extends FixInitiator {
     }
 
     @Override
+    long position() {
+        return next;
+    }
+
+    @Override
     FixWriter addToLogon(FixWriter logon) {
         return logon.character(Tag.RESET_SEQ_NUM_FLAG, 'Y');
     }

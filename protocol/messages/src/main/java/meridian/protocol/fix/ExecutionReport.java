@@ -145,7 +145,7 @@ public final class ExecutionReport {
         try {
             return Liquidity.valueOf(report.text(Tag.TEXT));
         } catch (IllegalArgumentException e) {
-            throw new FixFormatException("Text does not name a kind of fill");
+            return Liquidity.SBE_UNKNOWN; // A newer venue may have more kinds, and the fill counts all the same.
         }
     }
 }

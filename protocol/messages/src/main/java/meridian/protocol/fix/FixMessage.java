@@ -315,7 +315,7 @@ public final class FixMessage {
         }
         long value = 0;
         for (int at = from; at < to; at++) {
-            if (isDigit(bytes[at]) && value < Long.MAX_VALUE / 10) {
+            if (isDigit(bytes[at]) && value <= (Long.MAX_VALUE - (bytes[at] - '0')) / 10) {
                 value = value * 10 + bytes[at] - '0';
             } else if (!skipPoint || bytes[at] != '.') {
                 throw malformed(tag);

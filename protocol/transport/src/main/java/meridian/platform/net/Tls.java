@@ -148,7 +148,10 @@ public final class Tls {
 
     private static SslContext build(SslContextBuilder builder, SslProvider provider) {
         try {
-            return builder.sslProvider(provider).protocols(PROTOCOL).keyStoreType(KEY_STORE).build();
+            return builder.sslProvider(provider)
+                    .protocols(PROTOCOL)
+                    .keyStoreType(KEY_STORE)
+                    .build();
         } catch (SSLException e) {
             throw new UncheckedIOException("cannot use the keys: " + e.getMessage(), e);
         }
