@@ -106,8 +106,8 @@ final class WitnessPace {
         return givenUp ? GIVEN_UP : applied.ago(0);
     }
 
+    /** One that has paused may have hung, and nobody waits to find out. */
     long limit() {
-        boolean pausedWhileKeepingUp = still >= PAUSED && lags.ago(still) < BUSY;
-        return untilRelease == 0 || pausedWhileKeepingUp ? SpareWitness.NO_LIMIT : limit;
+        return untilRelease == 0 || still >= PAUSED ? SpareWitness.NO_LIMIT : limit;
     }
 }

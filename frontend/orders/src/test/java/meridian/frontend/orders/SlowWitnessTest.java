@@ -82,7 +82,23 @@ class SlowWitnessTest {
     }
 
     @Test
-    void soIsOneThatIsFarTooSlow() {
+    void andNobodyWaitsForItUntilThen() {
+        third.recordsPerCycle = 4;
+        crowd.trade(6, 4_000);
+        assertThat(spare.awaited()).isEqualTo(3);
+
+        third.frozen = true;
+        crowd.trade(6, 400);
+        crowd.traders.forEach(trader -> trader.longestWaitMillis = 0);
+        long refusals = crowd.refusals();
+        crowd.trade(6, 2_000);
+
+        assertThat(crowd.worstWaitMillis()).isLessThan(50);
+        assertThat(crowd.refusals()).isEqualTo(refusals);
+    }
+
+    @Test
+    void oneThatIsFarTooSlowIsGivenUp() {
         venue.replicas().forEach(replica -> replica.recordsPerCycle = 50);
         crowd.trade(30, 1_000);
         third.recordsPerCycle = 1;
