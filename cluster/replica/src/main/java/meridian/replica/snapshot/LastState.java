@@ -6,8 +6,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import meridian.platform.Admin;
+import meridian.platform.Clock;
 import meridian.platform.NodeConfig;
 
 /**
@@ -15,9 +17,11 @@ import meridian.platform.NodeConfig;
  * from it would agree with it whatever it held. So it is offered to nobody until an operator accepts it.
  */
 final class LastState {
-    private static final int SURVEYS_BESIDE_A_RIVAL = 3;
+    /** Longer than the rival's own survey can take. A number of surveys would not do, since any number can be quicker than that one. */
+    private static final long RIVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Admin admin;
+    private final Clock clock;
     private final SnapshotStore store;
     private final SnapshotSources sources;
     private long streamStart;
@@ -25,8 +29,9 @@ final class LastState {
     private volatile long sequence;
     private volatile Optional<String> objection = Optional.of("the other replicas have not been asked yet");
 
-    LastState(Admin admin, SnapshotStore store, SnapshotSources sources) {
+    LastState(Admin admin, Clock clock, SnapshotStore store, SnapshotSources sources) {
         this.admin = admin;
+        this.clock = clock;
         this.store = store;
         this.sources = sources;
         admin.readiness("last state", this::whyWaiting);
@@ -116,7 +121,7 @@ final class LastState {
         objection.ifPresent(LastState::refuse);
         store.beginDeciding();
         try {
-            return surveyWhileDeciding(SURVEYS_BESIDE_A_RIVAL)
+            return surveyWhileDeciding(clock.nanoTime() + RIVAL_NANOS)
                     .thenCompose(survey -> sources.inBackground(() -> publish(survey, reason)))
                     .whenComplete((accepted, refusal) -> store.endDeciding())
                     .get();
@@ -129,12 +134,12 @@ final class LastState {
      * A replica that is deciding answers no survey, so of two that decide at once, at least one finds the other silent. The one with
      * the higher ID gives up, and the other asks again.
      */
-    private CompletableFuture<Survey> surveyWhileDeciding(int attempts) {
+    private CompletableFuture<Survey> surveyWhileDeciding(long untilNanos) {
         return sources.surveyEveryReplicaSoon().thenCompose(survey -> {
             boolean rivalsGiveWay = !survey.silent().isEmpty()
                     && survey.silent().stream().allMatch(peer -> peer.id() > sources.ownId());
-            return rivalsGiveWay && attempts > 1
-                    ? surveyWhileDeciding(attempts - 1)
+            return rivalsGiveWay && clock.nanoTime() - untilNanos < 0
+                    ? surveyWhileDeciding(untilNanos)
                     : CompletableFuture.completedFuture(survey);
         });
     }

@@ -94,7 +94,7 @@ public final class SnapshotKeeper {
         snapshotters = node.site().nodes(NodeRole.SNAPSHOTTER);
         rescue = new Rescue(node.site(), node.config());
         check = new SnapshotCheck(node.admin(), store, MAX_SNAPSHOTS);
-        lastState = new LastState(node.admin(), store, sources);
+        lastState = new LastState(node.admin(), node.clock(), store, sources);
         nextRoundNanos = node.clock().nanoTime();
         node.admin().gauge("snapshot_held", "The newest snapshot on this node's disk; 0 if none", () -> newestHeld);
     }
