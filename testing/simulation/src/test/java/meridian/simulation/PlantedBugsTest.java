@@ -76,7 +76,12 @@ class PlantedBugsTest {
                 "",
                 "stuck"),
         READERS_KEPT_ACROSS_A_GAP(
-                "frontend/common", "frontend/common/FrontEnd", "FrontEnd.this.onSkip();", "", "came in place of"),
+                "frontend/common",
+                "frontend/common/FrontEnd",
+                "FrontEnd.this.onSkip();",
+                "",
+                "came in place of",
+                MissedFeed.class),
         CHECKSUM_IGNORED("cluster/delivery", "delivery/Frame", "bytes.getInt(length) == checksum()", "true", "is not"),
         DESKS_FORGOTTEN_BY_A_NEW_REPLICA(
                 "roles/gateway",
@@ -142,7 +147,15 @@ class PlantedBugsTest {
         private final String wrong;
         private final String alarm;
 
+        /** It has a static {@code violation}, as {@link Simulation} does. */
+        private final Class<?> runs;
+
         Bug(String module, String className, String right, String wrong, String alarm) {
+            this(module, className, right, wrong, alarm, Simulation.class);
+        }
+
+        Bug(String module, String className, String right, String wrong, String alarm, Class<?> runs) {
+            this.runs = runs;
             source = Path.of("../..", module, "src/main/java/meridian", className + ".java");
             this.right = right;
             this.wrong = wrong;
@@ -177,11 +190,12 @@ class PlantedBugsTest {
         }
         try (URLClassLoader loader =
                 new URLClassLoader(places.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
-            Method withTheBug = loader.loadClass(Simulation.class.getName()).getMethod("violation", long.class);
+            Method withTheBug = loader.loadClass(bug.runs.getName()).getMethod("violation", long.class);
+            Method withoutIt = bug.runs.getMethod("violation", long.class);
             for (long seed = 1; seed <= SEEDS; seed++) {
                 if (((Optional<?>) withTheBug.invoke(null, seed)).orElse(null) instanceof String violation) {
                     System.out.println(bug + ": seed " + seed + ": " + violation);
-                    assertThat(Simulation.violation(seed))
+                    assertThat((Optional<?>) withoutIt.invoke(null, seed))
                             .as("seed %d without the bug", seed)
                             .isEmpty();
                     if (violation.contains(bug.alarm)) {
