@@ -27,10 +27,17 @@ The same election can make a test pass for the wrong reason: several scenes only
 |---|---|
 | Accept the other outcomes | No. The tests would be weaker |
 | A long timeout for every test of the sequencers | No. The scenes that silence a leader test the default |
-| **A timeout of 10 s in the scenes that name their leader and never silence it** | Chosen, for thirteen scenes. Their steps and assertions are the same, and now only the scene's own cause can move the lead |
+| **A timeout of 10 s in the scenes that name their leader and never silence it** | Chosen, for eleven scenes, among them the first above. Their steps and assertions are the same, and now only the scene's own cause can move the lead |
+| The same for the other two | Tried, and undone after a review. They crash their leader, so the timeout is part of the fault that they test |
 
 Our first guesses were wrong. We suspected that tests with separate networks shared names in `/dev/shm`, but every name there includes its node's directory. We also suspected elections that never end on slow machines, and saw none.
 
+## Tests that a change of timing draws anew
+
+The simulation has no chance, but every change of timing gives each seed another run. Two of its tests failed so while version 7 was being made. One had found a real race ([LM8](bugs/LM8-two-states-accepted-at-once-were-both-refused.md)).
+The other looked for a planted bug that only 2 seeds in 1,000 had ever shown. That bug and the next rarest, which the 371st seed showed, now have runs in which a front end is sure to be left without its replicas.
+
 ## What is left
 
+The second and third tests above can still fail if a host withholds a leader's processor at the wrong moment.
 The tests of `testing/system` were not run under `withhold`, since they need more processors than were free. So X44 stays open for them.

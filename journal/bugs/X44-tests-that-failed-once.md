@@ -26,4 +26,4 @@ Three more checks each failed once beside other work, and passed afterwards with
 
 [Journal 1340](../1340-tests-that-failed-by-chance.md) and [journal 1481](../1481-more-tests-that-failed-by-chance.md) trace and mend later failures of this kind.
 
-[Journal 1591](../1591-tests-on-withheld-processors.md) repeats such failures of the sequencers' tests by withholding processors, and mends their one cause. The tests of whole venues have not been searched in that way.
+[Journal 1591](../1591-tests-on-withheld-processors.md) repeats such failures of the sequencers' tests by withholding processors, and finds their one cause. Two of the three can still fail by it. The tests of whole venues have not been searched in that way.

@@ -145,7 +145,7 @@ class MemberChangeTest {
     /** P11. The admission is not committed, and all three who are left are needed. */
     @Test
     void theLeaderDiesWhenOneOldMemberHasTheAdmissionAndTheOtherHasNot() throws Exception {
-        try (Cluster cluster = Cluster.withSteadyLeader(directory, 4)) {
+        try (Cluster cluster = Cluster.of(directory, 4)) {
             String newcomer = removeAndWipeAFollower(cluster);
             String leader = cluster.leader();
             List<String> old = cluster.followers().stream()

@@ -45,7 +45,7 @@ class TimelineTest {
 
     @Test
     void neitherAFailoverNorARollingRestartBeginsOne() throws Exception {
-        try (Cluster cluster = Cluster.withSteadyLeader(directory, 3)) {
+        try (Cluster cluster = Cluster.of(directory, 3)) {
             for (int round = 0; round < 4; round++) {
                 cluster.trade(100);
                 cluster.awaitAllApplied();

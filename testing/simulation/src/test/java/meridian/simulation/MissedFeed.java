@@ -16,9 +16,13 @@ public final class MissedFeed {
 
     /** As {@link Simulation#violation}. */
     public static Optional<String> violation(long seed) {
+        return violation(seed, NodeRole.MARKETDATA);
+    }
+
+    static Optional<String> violation(long seed, NodeRole lost) {
         try (Venue venue = new Venue(seed, Layout.SPREAD, Fabric.Tap.NONE, UnaryOperator.identity())) {
             Simulation simulation = new Simulation(venue);
-            List<Machine> replicas = venue.machines(node -> node.is(NodeRole.MARKETDATA));
+            List<Machine> replicas = venue.machines(node -> node.is(lost));
             venue.machines.forEach(Machine::start);
             simulation.awaitOpening();
             for (int round = 0; round < ROUNDS; round++) {

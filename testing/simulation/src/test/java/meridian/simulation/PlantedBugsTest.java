@@ -74,7 +74,8 @@ class PlantedBugsTest {
                 "frontend/orders/FrontDesk",
                 "sendEverybodyAway(\"this front end has missed some output; log in again\");",
                 "",
-                "stuck"),
+                "stuck",
+                MissedResponses.class),
         READERS_KEPT_ACROSS_A_GAP(
                 "frontend/common",
                 "frontend/common/FrontEnd",
