@@ -282,17 +282,23 @@ class ManyOrdersTest {
                 .containsExactly(Exchange.level(SIZE / 2, 9_900), Exchange.level(SIZE / 2, 9_950));
     }
 
+    /** It is one to take profit, since a stop-loss is not refused but goes to the band's edge. */
     @Test
     void aStopOutsideTheBandClearsNoneOfThem() {
         pileUp(BOOK, Side.Sell, 11_000, 10_001);
-        stopLoss(Flag.Yes, 9_990, 1, SIZE);
+        stop(TriggerKind.TakeProfit, Flag.Yes, 10_010, 1, SIZE);
+        expect(SIZE, 10_002);
 
-        send.index(BOOK, 9_990);
+        send.index(BOOK, 10_010);
 
         expect(SIZE, 10_001);
     }
 
     private void stopLoss(Flag reduceOnly, long trigger, long price, long quantity) {
+        stop(TriggerKind.Stop, reduceOnly, trigger, price, quantity);
+    }
+
+    private void stop(TriggerKind kind, Flag reduceOnly, long trigger, long price, long quantity) {
         new ExtendedOrderEncoder()
                 .wrapAndApplyHeader(
                         send.order(BOOK, Side.Sell, price, quantity)
@@ -300,7 +306,7 @@ class ManyOrdersTest {
                                 .buffer(),
                         0,
                         new MessageHeaderEncoder())
-                .triggerKind(TriggerKind.Stop)
+                .triggerKind(kind)
                 .triggerPrice(trigger);
         send.request(TRADER);
     }

@@ -1,6 +1,5 @@
 package meridian.core.state;
 
-import java.util.concurrent.TimeUnit;
 import meridian.core.store.Column;
 import meridian.core.store.DenseTable;
 import meridian.core.store.Layout;
@@ -13,7 +12,7 @@ public final class SparedAccounts extends DenseTable {
     /** In place of an account, for a record that does not say whom it would have liquidated. */
     public static final int ROLL_CALLS = -1;
 
-    private static final long SPARED_NANOS = TimeUnit.MINUTES.toNanos(10);
+    private static final long SPARED_NANOS = 600_000_000_000L;
     private static final Layout LAYOUT = new Layout("sparedAccount", 4);
     private static final Column UNTIL = LAYOUT.number("untilNanos");
 

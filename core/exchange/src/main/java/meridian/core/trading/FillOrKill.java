@@ -8,12 +8,9 @@ import meridian.core.state.Order;
 import meridian.core.state.State;
 import meridian.core.state.Version;
 import meridian.protocol.sbe.SelfTradeRule;
-import org.agrona.collections.Long2LongHashMap;
 
 /** Walks a book as {@link Matching} would, and changes nothing. Resting orders have reserved all they need, so it is exact. */
 final class FillOrKill {
-    private static final long NOT_MET = -1;
-
     private final Version version;
     private final Books books;
     private final VoidOrders voids;
@@ -21,8 +18,8 @@ final class FillOrKill {
     private final Order resting;
 
     // Only for accounts with position limits: what each has traded in this walk, and by row what its orders have left.
-    private final Long2LongHashMap traded = new Long2LongHashMap(NOT_MET);
-    private final Long2LongHashMap left = new Long2LongHashMap(NOT_MET);
+    private final SmallMap traded = new SmallMap();
+    private final SmallMap left = new SmallMap();
     private long missing;
     private int meetings;
     private int mostMeetings;
