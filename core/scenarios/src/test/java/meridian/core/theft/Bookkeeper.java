@@ -290,12 +290,14 @@ final class Bookkeeper implements OutputHandler {
         OpenOrder order = filled.orderRef() == 0 ? null : account.order(filled.orderRef());
         Fill fill =
                 new Fill(book, order, filled.side(), liquidity, price, quantity, notional, filled.fee(), filled.time());
+        long balance = account.balance;
+        long owed = book.listing.perpetual() ? account.position(book).owed() : 0;
         if (liquidity == Liquidity.Bust) {
             ledger.settle(account, fill, request);
         } else {
             fillJudge.judge(account, fill, request, () -> ledger.settle(account, fill, request));
         }
-        isolation.onFilled(account, fill);
+        isolation.onFilled(account, fill, balance, owed);
         if (!book.listing.perpetual() && liquidity != Liquidity.Bust) {
             book.mark = price;
         }

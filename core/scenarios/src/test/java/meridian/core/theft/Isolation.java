@@ -1,6 +1,9 @@
 package meridian.core.theft;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import meridian.core.view.ExchangeView;
 import meridian.core.view.LeverageView;
@@ -17,21 +20,27 @@ final class Isolation {
     private final Set<Account> withFills = new HashSet<>();
     private final Set<Account> withGrowth = new HashSet<>();
 
+    /** What those fills must leave of each position's margin. */
+    private final Map<Account, Long> leastOwn = new HashMap<>();
+
     Isolation(Ledger ledger, Verdict verdict) {
         this.ledger = ledger;
         this.verdict = verdict;
     }
 
-    /** For an order that has just passed risk, and counts in its pool. */
+    /** For an order that has just passed risk, and counts in its pool. One that opens has the pool topped up for all its orders. */
     void onEntered(Account pool, OpenOrder order) {
         if (pool.isIsolated() && !isClosing(pool, order)) {
             withOpeningOrders.add(pool);
+            pool.ownHolds = 0;
+            pool.changed();
         }
     }
 
     /** A position that has grown has taken margin from its orders. Until the record ends, that is taken to be enough. */
-    void onFilled(Account pool, Fill fill) {
+    void onFilled(Account pool, Fill fill, long balanceBefore, long funding) {
         if (pool.isIsolated()) {
+            noteLeastOwn(pool, fill, balanceBefore, funding);
             withFills.add(pool);
             ledger.isGuessing = true;
             if (fill.sign() * pool.size(fill.book()) > 0 && fill.liquidity() != Liquidity.Bust) {
@@ -40,6 +49,18 @@ final class Isolation {
                 pool.changed();
             }
         }
+    }
+
+    /** A close takes its share of the margin, or what it loses if that is more. */
+    private void noteLeastOwn(Account pool, Fill fill, long balanceBefore, long funding) {
+        long own = leastOwn.getOrDefault(pool, balanceBefore - pool.forOrders);
+        long opposite = fill.quantity() - fill.sign() * pool.size(fill.book());
+        long kept = own - funding;
+        if (opposite > 0) {
+            long share = Exact.floor(kept, Math.max(0, opposite - fill.quantity()), opposite);
+            kept = Math.min(share, own + pool.balance - balanceBefore);
+        }
+        leastOwn.put(pool, kept - 2);
     }
 
     /** Whether the ledger does not know the position's margin, since a fill of this record has changed it. */
@@ -57,6 +78,7 @@ final class Isolation {
         }
         withOpeningOrders.clear();
         withFills.clear();
+        leastOwn.clear();
         ledger.isGuessing = false;
         withGrowth.clear();
     }
@@ -78,6 +100,10 @@ final class Isolation {
         if (choice.ownMargin() != ownBefore && !isAsked && !withFills.contains(pool)) {
             verdict.broken(Promise.ISOLATION, "%s had a margin of %d, and has %d", pool, ownBefore, choice.ownMargin());
         }
+        long least = Math.min(leastOwn.getOrDefault(pool, ownBefore), pool.balance);
+        if (choice.ownMargin() < least && !isAsked && !request.liquidates(pool)) {
+            verdict.broken(Promise.ISOLATION, "%s should have kept %d, and has %d", pool, least, choice.ownMargin());
+        }
         verdict.reachedIf(taken > 0, Event.POOL_TOPPED_UP);
         verdict.reachedIf(taken < 0 && pool.exposure(book) > 0, Event.POOL_GAVE_BACK);
         ledger.move(pool.cross, pool, taken);
@@ -88,11 +114,42 @@ final class Isolation {
                 - choice.pool().equity();
         pool.unreserved = choice.pool().maintenance() - book.listing.maintenance(book.mark, Math.abs(pool.size(book)));
         pool.changed();
+        judgeReserve(pool, book, taken < 0 && !isAsked);
         if (choice.ownMargin() < ownBefore && !withGrowth.contains(pool) && isLeftUnhealthy(pool, unmoved, book)) {
             verdict.broken(Promise.ISOLATION, "%s gave back margin, and went from %s to %s", pool, unmoved, pool.now());
         }
         if (pool.exposure(book) > pool.before.exposures()[book.id() - 1] && !isAsked) {
             judgePaid(pool, book);
+        }
+    }
+
+    /** Orders keep their initial margin when money goes back, and count against their position only for what they lack. */
+    private void judgeReserve(Account pool, Book book, boolean hasGivenBack) {
+        long holds = pool.orders.stream().mapToLong(OpenOrder::hold).sum();
+        long reserve = pool.forOrders - holds;
+        long mostMaintenance = 0;
+        for (Side side : List.of(Side.Buy, Side.Sell)) {
+            List<OpenOrder> plain = pool.orders.stream()
+                    .filter(order -> order.side == side && !order.reduceOnly)
+                    .toList();
+            long size = pool.size(book) * (side == Side.Buy ? 1 : -1);
+            long opening = plain.stream().mapToLong(OpenOrder::open).sum() + Math.min(0, size);
+            if (opening <= 0) {
+                continue;
+            }
+            if (hasGivenBack && reserve < book.listing.initial(book.mark, opening)) {
+                verdict.broken(Promise.ISOLATION, "%s gave back, and has %d to open %d", pool, reserve, opening);
+            }
+            long price = plain.stream().mapToLong(OpenOrder::highestPrice).max().orElseThrow();
+            long after = opening + Math.max(0, size);
+            long maintenance = Exact.floor(book.listing.maintenance(price, after), opening, after);
+            mostMaintenance = Math.max(mostMaintenance, maintenance + plain.size() + 2);
+        }
+        if (pool.unreserved < 0 || pool.unreserved > Math.max(0, mostMaintenance - Math.max(0, reserve))) {
+            verdict.broken(Promise.ISOLATION, "%s lacks %d for orders that have %d", pool, pool.unreserved, reserve);
+        }
+        if (pool.ownHolds < 0 || pool.ownHolds > holds + Math.max(0, -pool.forOrders)) {
+            verdict.broken(Promise.ISOLATION, "%s counts %d of holds of %d", pool, pool.ownHolds, holds);
         }
     }
 

@@ -80,6 +80,10 @@ final class OpenOrder {
         return firmBps > 0 && book.listing.perpetual();
     }
 
+    long highestPrice() {
+        return Math.max(price, reservedMark);
+    }
+
     long open() {
         return open;
     }
