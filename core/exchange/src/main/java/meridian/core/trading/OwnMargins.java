@@ -93,7 +93,8 @@ final class OwnMargins {
         long kept = choices.own(pool) - fill.funding;
         long left = kept + fill.gain;
         long share = Arithmetic.truncate(kept - book.slack(), fill.closed, Math.max(1, fill.sizeBefore));
-        long part = fill.closed == fill.sizeBefore ? 0 : kept - share;
+        // Without that floor, the rounding of many closes could drain what remains.
+        long part = fill.closed == fill.sizeBefore ? 0 : Math.max(kept - share, Math.min(left, forMaintenance()));
         switch (fill.cause) {
             case LIQUIDATION, PAID_BUST -> choices.setOwn(pool, left);
             case BUST -> choices.setOwn(pool, fill.opens ? left : Math.min(left, Math.max(part, forInitial())));
@@ -127,7 +128,7 @@ final class OwnMargins {
             return;
         }
         long size = Math.abs(position.size());
-        long own = Math.max(atEntry(), MarginRates.maintenance(book, size) - position.unrealised(book));
+        long own = Math.max(atEntry(), forMaintenance());
         choices.setOwn(pool, size == 0 ? 0 : Math.min(money(), own));
         choices.setReserve(pool, Math.max(0, forOrders()));
     }
@@ -165,6 +166,10 @@ final class OwnMargins {
 
     private long forInitial() {
         return MarginRates.initial(book, Math.abs(position.size()), chosenBps) - position.unrealised(book);
+    }
+
+    private long forMaintenance() {
+        return MarginRates.maintenance(book, Math.abs(position.size())) - position.unrealised(book);
     }
 
     private long need() {
