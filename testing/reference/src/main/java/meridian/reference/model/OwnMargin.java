@@ -101,9 +101,7 @@ final class OwnMargin {
         }
         pool.account.venue.count(Case.OWN_MARGIN_AT_ACTIVATION);
         long atEntry = ceil(Math.abs(position.cost), position.initialRate(size), BPS) + position.instrument.slack();
-        amount = size == 0
-                ? 0
-                : Math.min(money(), Math.max(atEntry, position.maintenanceMargin(size) - position.unrealised()));
+        amount = size == 0 ? 0 : Math.min(money(), Math.max(atEntry, forMaintenance()));
         reserve = Math.max(0, money() - amount);
         reserve += take(unreserved());
     }
@@ -147,7 +145,9 @@ final class OwnMargin {
         long left = kept + money.proceeds() - money.fee();
         long part = closed == before.size
                 ? 0
-                : kept - Numbers.towardZero(kept - order.instrument.slack(), closed, before.size);
+                : Math.max(
+                        kept - Numbers.towardZero(kept - order.instrument.slack(), closed, before.size),
+                        Math.min(left, forMaintenance()));
         if (order.liquidates) {
             amount = left;
             return;
@@ -182,6 +182,12 @@ final class OwnMargin {
     private long forInitial() {
         Position position = pool.isolated;
         return position.initialMargin(Math.abs(position.size)) - position.unrealised();
+    }
+
+    /** The own margin with which the position alone meets its maintenance margin. */
+    private long forMaintenance() {
+        Position position = pool.isolated;
+        return position.maintenanceMargin(Math.abs(position.size)) - position.unrealised();
     }
 
     private long wanted(long need) {
