@@ -17,6 +17,14 @@ A copy of a request can wait in a paused server, or in a socket during a partiti
 The number is a hash of the path, the key, the attempt and, except for a hold, the account, asset and amount in their plainest spelling. So `"attempt": 2` makes a new one. The core's part is one field, `unless`. After the closing the server tries once more, because another copy may have come just before it.
 
 No query says which cluster version is active. So the server sends the field, and sends the request again without it after `FeatureNotActive`. That costs a record for each change until version 7 is active.
+These are medians of 40 requests, one at a time, in three alternating runs on three processors of a shared machine:
+
+| Cluster | Server | Deposit, ms | Hold, ms |
+|---|---|---|---|
+| 0.6.0 | 0.6.0 | 18.1, 12.6, 14.9 | 36.8, 36.6, 39.4 |
+| 0.6.0 | This build | 20.3, 19.6, 26.2 | 41.8, 38.2, 53.7 |
+| This build | 0.6.0 | 18.1, 14.8, 11.8 | 35.2, 32.1, 29.3 |
+| This build | This build | 17.9, 14.5, 10.8 | 40.4, 31.1, 34.0 |
 
 `AccessUnconfirmed` became a 403, which closes nothing. Programs repeat their lost changes as soon as the venue is back, and would otherwise have had them all refused for good.
 

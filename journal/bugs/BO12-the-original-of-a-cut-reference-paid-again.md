@@ -20,7 +20,7 @@ The API has no such check, since it paid twice with one ([CD1](CD1-a-second-serv
 
 ## Cost
 
-Up to two queries for a deposit whose reference has over 15 digits, or 5 or 50 if it may be a rounded one of 16 or 17. A fraction takes up to four, and a withdrawal twice as many. Two equal transfers to one account whose long numbers differ only after the fifteenth digit are held up, if the first ends in zeros and they come from different files or commands.
+Up to two queries for a deposit whose reference has over 15 digits, or 5 or 50 if it may be a rounded one of 16 or 17. A fraction takes up to four, and a withdrawal twice as many. In two runs each, a file of 3,000 deposits with 16 digits took 8.2 and 8.5 s instead of 1.9 and 1.8 s. One of 20,000 with other references took 4.4 and 4.3 s instead of 4.5 and 4.1 s. Two equal transfers to one account whose long numbers differ only after the fifteenth digit are held up, if the first ends in zeros and they come from different files or commands.
 
 ## Test
 
