@@ -1,6 +1,6 @@
 # P20: A front end can take over 2 s to start, above all with keys
 
-Status: open.
+Status: partly fixed.
 
 Found by: the outsider.
 
@@ -15,7 +15,13 @@ A start with keys takes about 4 s of processor time, in loading, interpreting an
 
 ## Fix
 
-None. Loading the JDK's TLS on a further thread was tried, in five alternating pairs of starts on six shared processors. It took 1.67 to 2.22 s against 2.06 to 2.15, and as much processor time. That does not keep the promise on a busy machine, and
+A log of loaded classes showed that reading the keys took 0.9 s of a start's 2.3. Netty's context for the admin port started Bouncy Castle for a probe, and each of five contexts stretched an empty password for a key store in memory. Both are gone.
+In five alternating pairs on five busy processors, all ports were open after 1.62 to 2.15 s against 1.95 to 2.73, with medians of 1.78 and 2.09. Processor time fell from 4.0 s to 3.1.
+
+`-XX:CompileThresholdScaling=3` saved about 0.4 s, and skipping the verification of classes about 0.25 s, in two runs each before that change. Neither was kept: the first delays the compiler in a new front end's first flood, and the second gives up a safeguard.
+A spare process that waits with its classes loaded has not been tried.
+
+Loading the JDK's TLS on a further thread was tried, in five alternating pairs of starts on six shared processors. It took 1.67 to 2.22 s against 2.06 to 2.15, and as much processor time. That does not keep the promise on a busy machine, and
 would slow the start without keys, so it was left out.
 
 [Java 25's ahead-of-time cache](../../experiments/class-archive/front-end) was tried too, on the front end of `up --tls`, in three alternating pairs on busy processors. Until its ports opened it used 4.32, 4.96 and 4.90 s of processor time, against 5.42, 5.28 and 5.14.
@@ -23,7 +29,7 @@ The test allows 1 s, so a tenth less does not pay for a training run and 38 MB i
 
 ## Test
 
-`StartWithKeysTest.aFrontEndIsReadyInTimeOnHalfAProcessor` is expected to fail. It counts processor time, so that the machine's other work does not decide it.
+`StartWithKeysTest.aFrontEndIsReadyInTimeOnHalfAProcessor` is expected to fail. It counts processor time, so that the machine's other work does not decide it. `itNeitherStartsBouncyCastleNorStretchesAPassword` failed before the fix.
 
 ## Cost
 
