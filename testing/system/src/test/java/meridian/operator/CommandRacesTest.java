@@ -74,6 +74,20 @@ class CommandRacesTest {
         assertThat(sites.promote(WEST)).contains("west is the venue already", "Every record up to 100 stands");
     }
 
+    @Test
+    void aPlanWaitsForSequencersThatAreStillStarting() throws IOException {
+        for (String name : List.of("west-sequencer-1", "west-sequencer-2")) {
+            AtomicInteger questions = new AtomicInteger();
+            nodes.add(
+                    name,
+                    asked -> asked.equals("plan-promotion") && questions.incrementAndGet() == 1
+                            ? Map.of("error", "no relay of its site answers")
+                            : Map.of("stands_by", true, "promotion", PROMOTION, "source", "west-relay-1"));
+        }
+
+        assertThat(sites.succeed(WEST, "recover")).contains("100, from west-relay-1");
+    }
+
     private void addARelayAndAWitnessAtWest(IntSupplier relaysEnd) throws IOException {
         nodes.add("west-relay-1", asked -> Map.of("sequence", relaysEnd.getAsInt()));
         nodes.add("west-matching-1", asked -> Map.of("ready", true, "witness", 1, "certified", 101));

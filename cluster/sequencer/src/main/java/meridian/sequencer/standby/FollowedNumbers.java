@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import meridian.platform.Node;
+import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 import meridian.platform.disk.SharedDisk;
 import meridian.sequencer.apply.Applier;
 import meridian.sequencer.apply.Checkpoint;
@@ -117,7 +119,7 @@ final class FollowedNumbers {
     }
 
     /**
-     * Its own checkpoint serves if it has lately been a member.
+     * Its own checkpoint serves if it has lately been a member, and a peer's if its disk is empty and the stream no longer goes back to 1.
      *
      * @param timelineId that of the last record
      */
@@ -133,16 +135,38 @@ final class FollowedNumbers {
                 .sorted(Comparator.comparingLong(NumberingState::sequence).reversed())
                 .toList();
         for (NumberingState start : starts) {
-            if (start.sequence() == end.lastSequence() && start.timelines().idAt(start.sequence()) == timelineId) {
-                return start;
+            Optional<NumberingState> reached = reach(end, timelineId, start);
+            if (reached.isPresent()) {
+                return reached.get();
             }
+        }
+        for (NodeConfig peer : node.cluster().nodes(NodeRole.SEQUENCER)) {
+            Optional<NumberingState> start = checkpointOf(peer);
             Optional<NumberingState> reached =
-                    PutBack.stateAt(node, end, start).filter(state -> state.sequence() == end.lastSequence());
+                    start.isPresent() ? reach(end, timelineId, start.get()) : Optional.empty();
             if (reached.isPresent()) {
                 return reached.get();
             }
         }
         throw new IOException("the records of " + end.relay().name() + ", up to " + end.lastSequence()
-                + ", follow on from no checkpoint that it has");
+                + ", follow on from no checkpoint within its reach");
+    }
+
+    private Optional<NumberingState> reach(RelayChoice end, long timelineId, NumberingState start) throws IOException {
+        return start.sequence() == end.lastSequence() && start.timelines().idAt(start.sequence()) == timelineId
+                ? Optional.of(start)
+                : PutBack.stateAt(node, end, start).filter(state -> state.sequence() == end.lastSequence());
+    }
+
+    /** One that is a promotion's own is no start for another. */
+    private Optional<NumberingState> checkpointOf(NodeConfig peer) {
+        try {
+            return applier.exchange()
+                    .newestOf(peer.id(), NO_INDEX)
+                    .map(Checkpoint::state)
+                    .filter(state -> !state.timelines().beginsAfter(state.sequence()));
+        } catch (IOException silentOrItself) {
+            return Optional.empty();
+        }
     }
 }

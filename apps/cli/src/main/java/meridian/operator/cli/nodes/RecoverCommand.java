@@ -85,14 +85,31 @@ public final class RecoverCommand extends ClusterCommand {
         if (Cluster.leaderAmong(sequencers).isPresent()) {
             return Optional.empty();
         }
-        plan = new Planner(cluster.config(), nodes, this::promotionOf).plan();
+        try {
+            plan = new Planner(cluster.config(), nodes, this::promotionOf).plan();
+        } catch (NotYet notYet) {
+            // They may be starting. Each question is recorded, so it is not repeated at once.
+            Await.pause(SETTLING);
+            return Optional.of(notYet.getMessage());
+        }
         return Await.unless(plan.isPresent(), "none of them asks for a decision" + NodeStatus.troubles(sequencers));
     }
 
     private PromotionPlan promotionOf(String site) {
-        return new SiteSequencers(cluster, site, err())
-                .plan("start its nodes, and give the command again")
-                .longest();
+        try {
+            return new SiteSequencers(cluster, site, err())
+                    .plan("see that its nodes run")
+                    .longest();
+        } catch (OperatorException noMajority) {
+            throw new NotYet(noMajority);
+        }
+    }
+
+    /** Most of a site's sequencers have made no plan for its promotion. */
+    private static final class NotYet extends RuntimeException {
+        NotYet(OperatorException cause) {
+            super(cause.getMessage(), cause);
+        }
     }
 
     /** The sequencers check each step again by what they know, and refuse one that would lose more. */
