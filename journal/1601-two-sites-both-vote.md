@@ -15,6 +15,10 @@ Two sites without an arbiter lost confirmed orders under default settings ([X2](
 Release 0.6.0 would let a standby's sequencer keep the lead without moving the witnesses. So an existing venue gives the votes only when cluster version 7 is final, which is also the time for an operator to choose otherwise.
 If one site has more sequencers in the file, only as many as the other's vote.
 
+## What the first change missed
+
+`InputRights`, which stands before the intake only with keys, still voided a move of the witnesses without an arbiter. It also masked the bits in which relays say how their disks stand. No test of the new layout had keys, and a reader found both. `DisasterTest` now runs that layout with keys.
+
 ## What it costs
 
 Every order waits for a round trip to the other site, and the loss of either site or of the link stops trading until an operator promotes one.

@@ -11,7 +11,7 @@
  *   -DNO_FENCE         a node goes on acknowledging east's entries after it has been asked
  *   -DFENCE_IN_MEMORY  a restart lowers the fence
  *   -DSITE_COMMITS     east commits what most of its own voters have
- *   -DANY_REACH        the property is asked for although east has a majority of its own. No rule can give that
+ *   -DANY_REACH        the property is asked for although east and the arbiter are out of reach together. No rule can give that
  */
 #ifndef N
 #define N 6
@@ -77,7 +77,11 @@ init {
     atomic {
         /* Two of west's sequencers are always within reach. Its third, the arbiter and one of east's may be. */
         reached = 24;
+#ifdef ANY_REACH
+        reached = reached | 32;
+#else
         if :: reached = reached | 32 :: skip fi;
+#endif
         if :: reached = reached | 64 :: skip fi;
         if :: reached = reached | 4 :: skip fi;
         for (i : 0 .. N - 1) { count = count + (reached >> i & 1) }

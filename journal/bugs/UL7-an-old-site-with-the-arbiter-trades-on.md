@@ -18,7 +18,7 @@ There is none for that case. If the command reaches the arbiter, it now gives up
 
 ## Test
 
-`fence.pml` with `-DANY_REACH` shows the case.
+`fence.pml` with `-DANY_REACH -DN=7 -DRECORDS=1` shows the case, with all of west within reach. It is an exception to promise 170. A second model has checked the argument.
 
 ## Cost
 

@@ -104,7 +104,7 @@ class DisasterTest {
 
     @Test
     void twoSitesAloneConfirmNothingWhileCutApartAndLoseNothingInAPromotion() throws IOException {
-        open(TwoSites.smallLayout(directory), false);
+        open(TwoSites.smallLayout(directory).withKeys(), false);
         assertThat(sites.succeed(WEST, "move west")).contains("west is the venue");
         tradeAndDeposit();
 

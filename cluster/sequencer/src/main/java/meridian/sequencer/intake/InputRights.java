@@ -86,10 +86,7 @@ public final class InputRights implements LinkHandler {
 
     /** Who reaches a sequencer decides where the lead goes. */
     private void onPresent(Link link, int claimedRoles) {
-        int roles = node.member(link.peerId()).map(IngressFrames::rolesOf).orElse(0);
-        roles |= node.member(link.peerId()).filter(NodeConfig::isReplica).isPresent()
-                ? IngressFrames.FOLLOWS_THE_STREAM
-                : 0;
+        int roles = node.member(link.peerId()).map(IngressFrames::claimsOpenTo).orElse(0);
         messages.begin(new PresentEncoder(), checkedFrame, 0).roles(claimedRoles & roles);
         intake.onFrame(link, checkedFrame, 0, LinkMessages.HEADER_BYTES + PresentEncoder.BLOCK_LENGTH);
     }
@@ -196,7 +193,7 @@ public final class InputRights implements LinkHandler {
         if (Batch.payloadBytes(copy, input) < Envelope.HEADER_BYTES + MoveWitnessesDecoder.BLOCK_LENGTH) {
             return false;
         }
-        boolean mayMove = node.cluster().hasArbiter() && writer.sharesASiteWith(node.config());
+        boolean mayMove = node.cluster().bothSitesVote() && writer.sharesASiteWith(node.config());
         List<NodeConfig> witnesses = mayMove ? node.site().firstWitnesses() : List.of();
         int block = input + Batch.INPUT_HEADER_BYTES + Envelope.HEADER_BYTES;
         MoveWitnessesEncoder move = new MoveWitnessesEncoder().wrap(copy, block);

@@ -6,6 +6,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import meridian.platform.ClusterConfig;
+import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
 import meridian.platform.config.ClusterLayout;
 import meridian.platform.net.Link;
@@ -24,6 +25,7 @@ import meridian.protocol.sbe.MoveWitnessesDecoder;
 import meridian.protocol.sbe.MoveWitnessesEncoder;
 import meridian.protocol.sbe.ProvenLoginEncoder;
 import meridian.stream.ingress.Batch;
+import meridian.stream.ingress.IngressFrames;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -37,14 +39,17 @@ class InputRightsTest implements LinkHandler {
     private int passedOn;
     private DirectBuffer passedFrame;
 
-    @Test
-    void aNodeIsPresentOnlyInItsOwnRoles(@TempDir Path directory) {
+    @ParameterizedTest
+    @CsvSource({"relay-1, " + IngressFrames.RELAYS_DISK, "orders-1, " + IngressFrames.BATCHES_MISS_THE_LEADER})
+    void aNodeIsPresentOnlyInItsOwnRoles(String name, int besides, @TempDir Path directory) {
         ClusterConfig cluster = new ClusterLayout(directory)
                 .nodes(NodeRole.SEQUENCER, 1)
                 .nodes(NodeRole.RELAY, 1)
+                .nodes(NodeRole.GATEWAY, 1)
+                .nodes(NodeRole.ORDERS, 1)
                 .build();
-        int relay = cluster.nodes(NodeRole.RELAY).get(0).id();
-        Link link = linkFrom(relay);
+        NodeConfig claimant = cluster.node(name).orElseThrow();
+        Link link = linkFrom(claimant.id());
         UnsafeBuffer everyRole = new UnsafeBuffer(new byte[LinkMessages.HEADER_BYTES + PresentEncoder.BLOCK_LENGTH]);
         messages.begin(new PresentEncoder(), everyRole, 0).roles(-1);
 
@@ -52,7 +57,7 @@ class InputRightsTest implements LinkHandler {
             new InputRights(node, this, () -> 1).onFrame(link, everyRole, 0, everyRole.capacity());
         }
 
-        assertThat(presentAs).isEqualTo(1 << NodeRole.RELAY.ordinal());
+        assertThat(presentAs).isEqualTo(IngressFrames.rolesOf(claimant) | besides);
     }
 
     @Test
@@ -87,13 +92,20 @@ class InputRightsTest implements LinkHandler {
     }
 
     @ParameterizedTest
-    @CsvSource({"east-matching-2, 2 3 4 0 0", "west-matching-2, 0 0 0 0 0"})
-    void aReplicaCannotChooseTheWitnesses(String writer, String expected, @TempDir Path directory) {
-        ClusterConfig cluster = new ClusterLayout(directory)
+    @CsvSource({
+        "east-matching-2, true, 2 3 4 0 0",
+        "east-matching-2, false, 2 3 4 0 0",
+        "west-matching-2, true, 0 0 0 0 0"
+    })
+    void aReplicaCannotChooseTheWitnesses(String writer, boolean hasArbiter, String expected, @TempDir Path directory) {
+        ClusterConfig whole = new ClusterLayout(directory)
                 .nodes(NodeRole.SEQUENCER, 1)
                 .nodes(NodeRole.MATCHING, 3)
                 .atTwoSites()
                 .build();
+        ClusterConfig cluster = whole.withNodes(whole.nodes().stream()
+                .filter(node -> hasArbiter || !whole.isArbiter(node))
+                .toList());
         int replica = cluster.node(writer).orElseThrow().id();
         UnsafeBuffer move = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + MoveWitnessesEncoder.BLOCK_LENGTH]);
         new MoveWitnessesEncoder()

@@ -2,6 +2,7 @@ package meridian.stream.ingress;
 
 import java.util.Optional;
 import meridian.platform.NodeConfig;
+import meridian.platform.NodeRole;
 import meridian.protocol.sbe.DiskLevel;
 
 /**
@@ -30,12 +31,22 @@ public final class IngressFrames {
     /** Beside those bits, two for a relay's disk: 0 if it says nothing, and otherwise its level plus one. */
     static final int RELAYS_DISK_SHIFT = 27;
 
+    public static final int RELAYS_DISK = 3 << RELAYS_DISK_SHIFT;
+
     private IngressFrames() {}
 
     /** Empty unless the submitter speaks for a relay's disk. */
     public static Optional<DiskLevel> relaysDiskIn(int roles) {
-        int said = roles >> RELAYS_DISK_SHIFT & 3;
+        int said = (roles & RELAYS_DISK) >> RELAYS_DISK_SHIFT;
         return said == 0 ? Optional.empty() : Optional.of(DiskLevel.get((short) (said - 1)));
+    }
+
+    /** The bits that the node may set: those of its roles, and those beside them that such a node has reason to. */
+    public static int claimsOpenTo(NodeConfig node) {
+        return rolesOf(node)
+                | (node.isReplica() ? FOLLOWS_THE_STREAM : 0)
+                | (node.isReplica() || node.isFrontEnd() ? BATCHES_MISS_THE_LEADER : 0)
+                | (node.has(NodeRole.RELAY) ? RELAYS_DISK : 0);
     }
 
     /** A bit for each of the node's roles, by ordinal. */
