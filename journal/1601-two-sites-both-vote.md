@@ -23,6 +23,11 @@ If one site has more sequencers in the file, only as many as the other's vote.
 
 Every order waits for a round trip to the other site, and the loss of either site or of the link stops trading until an operator promotes one.
 
-The wait has not been timed yet. `testing/standby/cost` does that.
+`testing/standby/cost` timed 200 orders a second in three alternating turns, with both clusters on four processors of a busy machine. It has not been timed at peak.
+
+| Two sites, 40 ms apart | p50, ms | p99, ms |
+|---|---|---|
+| With `accept_unbounded_loss` | 3.7, 5.2, 7.3 | 22, 29, 31 |
+| Both vote | 46, 49, 54 | 104, 79, 90 |
 
 While an operator replaces one member with another, one site has a majority for the length of a step. After a promotion the venue is stored at one site until the other returns.
