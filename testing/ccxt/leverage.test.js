@@ -47,6 +47,8 @@ async function anIsolatedPositionLosesOnlyItsMarginThroughAFailover() {
 
   await eventually(async () => assert.equal((await position(alice, symbol)).contracts, 0));
   assert.equal((await patiently(() => alice.fetchBalance())).USD.total, free);
+  const closes = await patiently(() => alice.fetchPositionsHistory([symbol]));
+  assert.equal(closes.reduce((atoms, { info }) => atoms + Math.round(info.closedPnl * 1e6), 0), -1250e6);
 }
 
 async function anOrdersStopsAreArmedByItsFillAndEndWithItsPosition() {

@@ -1465,6 +1465,7 @@
     <field name="unrealised" id="4" type="int64"/>
     <field name="buys" id="5" type="int64"/>
     <field name="sells" id="6" type="int64"/>
+    <field name="markPrice" id="7" type="int64" sinceVersion="7"/>
   </sbe:message>
   <sbe:message name="AssetReport" id="245">
     <field name="assetId" id="1" type="int16"/>

@@ -19,6 +19,7 @@ import meridian.history.read.Page;
 import meridian.history.rows.OddEvents;
 import meridian.history.rows.RecordOutput;
 import meridian.history.rows.Recorder;
+import meridian.history.rows.ReducedStop;
 import meridian.history.sql.Database;
 import meridian.history.sql.HistoryWriter;
 import meridian.history.sql.Mending;
@@ -30,6 +31,8 @@ import meridian.reference.generate.Feature;
 import meridian.reference.generate.SequenceGenerator;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever is done to a packed database, its readers find what they would find in plain tables. */
 @Tag("slow")
@@ -116,6 +119,35 @@ class PackedLayoutTest extends PackedScene {
         assertThat(select(packed, "select distinct tableoid from order_packs")).hasSizeGreaterThan(3);
         assertThat(count("order_packs p, events_of(p) where sequence > 3000")).isGreaterThan(10_000);
         assertThat(count("order_event_rows where sequence > 3000")).isPositive();
+    }
+
+    @Test
+    void anOrderEndsAsTheLastOfOneRecordsEventsLeftIt() throws SQLException {
+        for (Database database : List.of(packed, plain)) {
+            Core core = write(VENUE, database, 0, 3_000);
+            try (HistoryWriter writer = new HistoryWriter(database, LedgerTest.CLUSTER)) {
+                assertThat(writer.append(ReducedStop.after(core))).isTrue();
+            }
+            try (Sql sql = database.connectToServe()) {
+                OrderState stop = new AccountHistory(sql, ReducedStop.ACCOUNT)
+                        .order(new OrderState.Id(ReducedStop.SESSION, ReducedStop.ORDER_REF))
+                        .orElseThrow();
+
+                assertThat(stop.quantity()).isOne();
+                assertThat(stop.isCancelled()).isTrue();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"repeatable read", "serializable"})
+    void itIsWrittenWhateverTheServersDefaultIsolation(String level) throws SQLException {
+        execute(packed, "alter database " + name + " set default_transaction_isolation = '" + level + "'");
+
+        writeBoth(6_000);
+
+        assertSameRows();
+        assertThat(count("order_packs")).isPositive();
     }
 
     @Test

@@ -9,7 +9,9 @@ class BotsTest {
     void theirCallsAreServed(@TempDir Path home) throws Exception {
         Path venue = home.resolve("venue");
         try {
-            Ccxt.up(venue).run("bots.test.js");
+            Ccxt ccxt = Ccxt.up(venue);
+            ccxt.run("figures.test.js");
+            ccxt.run("bots.test.js");
         } finally {
             Shell.on(venue, "down --erase");
         }

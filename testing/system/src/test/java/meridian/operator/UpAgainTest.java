@@ -32,7 +32,8 @@ class UpAgainTest {
                 assertThat(Shell.on(directory, "fills 11").output()).contains("there is no directory", "missing");
                 cluster.indexFeed().resume();
             }
-            assertThat(Shell.succeed(directory, "up")).doesNotContain("no index");
+            assertThat(Shell.succeed(directory, "up")).doesNotContain("no index", "existed already");
+            assertThat(Shell.succeed(directory, "up --empty")).contains("existed already", "--empty", "down --erase");
             assertThat(Shell.succeed(directory, "order buy 0.01 BTC-PERP")).containsIgnoringCase("filled");
         } finally {
             Shell.on(directory, "down --erase");

@@ -1,7 +1,9 @@
 package meridian.client.query;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import meridian.protocol.sbe.AccountReportDecoder;
 import meridian.protocol.sbe.BalanceReportDecoder;
 import meridian.protocol.sbe.Flag;
@@ -10,7 +12,8 @@ import meridian.protocol.sbe.MarginMode;
 import meridian.protocol.sbe.PositionReportDecoder;
 import meridian.protocol.sbe.SubAccountReportDecoder;
 
-/** An account just after the record with this sequence number. Margin figures are those of its cross pool, in atoms of the margin asset. Its parent is 0 unless it is a sub-account. */
+/** An account just after the record with this sequence number. Margin figures are those of its cross pool, in atoms of the margin asset. Its parent is 0 unless it is a sub-account.
+ * The marks are those at which its positions have been valued, by instrument. A replica of release 0.6.0 gives none. */
 public record AccountStatement(
         long sequence,
         long timeNanos,
@@ -30,7 +33,8 @@ public record AccountStatement(
         Optional<FeeTier> feeTier,
         int parentId,
         List<Integer> subAccountIds,
-        List<Leverage> leverages) {
+        List<Leverage> leverages,
+        Map<Integer, Long> marks) {
     /** In the margin asset, the holds include the margins of isolated positions. */
     public record Balance(int assetId, long balance, long holds) {}
 
@@ -90,7 +94,14 @@ public record AccountStatement(
                 FeeTier.allOf(replies).stream().findFirst(),
                 isSubAccount ? replies.only(new SubAccountReportDecoder()).parentId() : 0,
                 isSubAccount ? List.of() : family,
-                replies.all(new LeverageReportDecoder(), AccountStatement::leverage));
+                replies.all(new LeverageReportDecoder(), AccountStatement::leverage),
+                replies
+                        .all(
+                                new PositionReportDecoder(),
+                                report -> Map.entry((int) report.instrumentId(), report.markPrice()))
+                        .stream()
+                        .filter(mark -> mark.getValue() > 0)
+                        .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
 
     private static Balance balance(BalanceReportDecoder report) {

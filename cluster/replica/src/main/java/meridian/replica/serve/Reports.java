@@ -80,7 +80,8 @@ record Reports(Core core, Packets answer) {
                     .cost(position.cost())
                     .unrealised(position.unrealised())
                     .buys(position.buys())
-                    .sells(position.sells());
+                    .sells(position.sells())
+                    .markPrice(core.markPrice(position.instrumentId()));
         }
     }
 

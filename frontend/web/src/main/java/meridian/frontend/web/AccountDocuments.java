@@ -131,15 +131,7 @@ final class AccountDocuments {
                 .put("symbol", market.symbol())
                 .put("side", fill.side().name())
                 .put("execId", ids.madeBy(fill.sequence(), fill.executionId()))
-                .put(
-                        "execType",
-                        switch (fill.liquidity()) {
-                            case Liquidation, Takeover -> "BustTrade";
-                            case Deleveraging -> "AdlTrade";
-                            case Settlement -> "Settle";
-                            case Bust -> "MovePosition";
-                            default -> "Trade";
-                        })
+                .put("execType", fill.liquidity() == Liquidity.Bust ? "MovePosition" : streamedType(fill.liquidity()))
                 .put("isMaker", fill.liquidity() == Liquidity.Maker)
                 .put("execPrice", market.price(fill.price()))
                 .put("execQty", market.quantity(fill.quantity()))
@@ -150,6 +142,21 @@ final class AccountDocuments {
                 .put("feeCoin", market.quote().symbol()) // Without it, ccxt takes a buyer's fee to be in the base coin.
                 .put("execTime", time(fill.timeNanos()))
                 .put("seq", fill.sequence());
+    }
+
+    static JsonObject streamedExecution(AccountHistory.Fill fill, Market market, Ids ids) {
+        JsonObject execution = execution(fill, market, ids).put("execType", streamedType(fill.liquidity()));
+        return fill.liquidity() == Liquidity.Bust ? execution.put("createType", "CreateByMovePosition") : execution;
+    }
+
+    /** ccxt's stream drops a fill of any other type, and then repeats the one before. */
+    static String streamedType(Liquidity liquidity) {
+        return switch (liquidity) {
+            case Liquidation, Takeover -> "BustTrade";
+            case Deleveraging -> "AdlTrade";
+            case Settlement -> "Settle";
+            default -> "Trade";
+        };
     }
 
     /** Its size is 0 if the account has none. */
@@ -167,9 +174,7 @@ final class AccountDocuments {
 
     private static JsonObject position(
             AccountStatement.Position position, AccountStatement account, Market market, LiveBooks books) {
-        LiveBook book = books.find(market.id());
-        long markPrice =
-                book == null ? market.listing().markPrice() : book.view(1).markPrice();
+        long markPrice = books.markOf(market, account);
         long size = Math.abs(position.size());
         String entryPrice = average(market, market.unitsOfValue(position.cost()), position.size());
         return position(new PositionChanges.Held(position.size(), account.sequence(), account.timeNanos()), market)
@@ -178,7 +183,7 @@ final class AccountDocuments {
                 .put("markPrice", market.price(markPrice))
                 .put("positionValue", market.value(markPrice, size))
                 .put("unrealisedPnl", market.money(position.unrealised()))
-                .mergeIn(PositionMargins.of(position, account, market, markPrice));
+                .mergeIn(PositionMargins.of(position, account, market, books));
     }
 
     static JsonObject position(PositionChanges.Held held, Market market) {

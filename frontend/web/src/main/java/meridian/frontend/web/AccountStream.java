@@ -219,7 +219,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
             }
             if (sent.response() instanceof Response.OrderFilled fill) {
                 Market market = markets.withId(fill.instrumentId());
-                fills.add(AccountDocuments.execution(
+                fills.add(AccountDocuments.streamedExecution(
                         OpenOrders.execution(
                                 sent.sessionId(),
                                 fill,

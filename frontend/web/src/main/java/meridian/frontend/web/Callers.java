@@ -39,9 +39,9 @@ final class Callers {
             address = peer.getHostAddress();
         }
 
-        /** @param isOwn whether a proxy may ask it for itself */
+        /** @param isOwn whether it is a check of the server's health, which a proxy may make for itself */
         Request admit(HttpRequest head, boolean isOwn) {
-            if (isSpare) {
+            if (isSpare || (isOwn && connections() >= mostConnections)) {
                 throw Refusal.unavailable("this server has its " + mostConnections + " connections"
                         + (mostConnections < MOST_CONNECTIONS ? ", which is what its limit on open files allows" : "")
                         + "; try another");

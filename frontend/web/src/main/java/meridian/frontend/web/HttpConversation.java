@@ -54,6 +54,7 @@ final class HttpConversation extends ChannelInboundHandlerAdapter {
     private Request request;
     private byte[] body;
     private boolean tellsLimit;
+    private boolean isHead;
 
     HttpConversation(Routes routes, Callers.Place place, ServerThread thread) {
         this.routes = routes;
@@ -126,11 +127,14 @@ final class HttpConversation extends ChannelInboundHandlerAdapter {
 
     private void onHead(HttpRequest head) {
         body = NO_BODY;
+        isHead = head.method().equals(HttpMethod.HEAD);
         request = place.admit(head, head.uri().equals(HEALTH));
         tellsLimit = !head.method().equals(HttpMethod.POST) || !PrivateApi.takesPost(request.path());
         if (tellsLimit) {
             request.caller().admit();
-            if (!head.method().equals(HttpMethod.GET)
+            boolean isProbe =
+                    request.path().equals(HEALTH) && (isHead || head.method().equals(HttpMethod.OPTIONS));
+            if (!(isProbe || head.method().equals(HttpMethod.GET))
                     || head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING)
                     || HttpUtil.getContentLength(head, 0L) != 0) {
                 throw Refusal.unknownPath();
@@ -198,8 +202,12 @@ final class HttpConversation extends ChannelInboundHandlerAdapter {
         if (request != null && tellsLimit) {
             request.caller().tellLimit(response.headers());
         }
+        if (isHead) {
+            response.content().clear();
+        }
         request = null;
         body = null;
+        isHead = false;
         place.onAnswered();
         channel.writeAndFlush(response).addListener(written -> {
             if (staysOpen && written.isSuccess()) {

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import meridian.client.marketdata.FeedRecord;
 import meridian.client.marketdata.MarketDataClient;
 import meridian.client.marketdata.MarketDataListener;
+import meridian.client.query.AccountStatement;
 import meridian.platform.Clock;
 import meridian.platform.net.ClientNetwork;
 import meridian.protocol.sbe.BookView;
@@ -62,6 +63,21 @@ final class LiveBooks implements Runnable, MarketDataListener {
     /** Null unless it is whole and up to date. */
     LiveBook find(int instrumentId) {
         return isUnavailable ? null : followed(instrumentId);
+    }
+
+    /** The one at which the statement has valued the book, if it says so. Otherwise it is the newest that is known. */
+    long markOf(Market market, AccountStatement account) {
+        LiveBook book = find(market.id());
+        return account.marks()
+                .getOrDefault(
+                        market.id(),
+                        book == null
+                                ? market.listing().markPrice()
+                                : book.view(1).markPrice());
+    }
+
+    Markets markets() {
+        return markets;
     }
 
     LiveBook of(Market market) {

@@ -48,20 +48,20 @@ final class PositionMargins {
                         .put("mmDeduction", "0"));
     }
 
-    static JsonObject of(AccountStatement.Position position, AccountStatement account, Market market, long mark) {
+    static JsonObject of(AccountStatement.Position position, AccountStatement account, Market market, LiveBooks books) {
+        long mark = books.markOf(market, account);
         AccountStatement.Leverage choice = account.leverageOn(market.id());
         ReferenceData.Instrument book = market.listing();
         boolean isIsolated = choice.mode() == MarginMode.Isolated;
         long size = position.size();
         long exposure = Math.max(position.buys() + Math.max(0, size), position.sells() + Math.max(0, -size));
-        long tier = Math.min(HIGHEST_TIER, Math.max(0, exposure - 1) / book.tierQuantity());
+        long tier = tier(book, exposure);
         long chosenBps = choice.hundredths() == 0 ? 0 : (100L * BPS + choice.hundredths() - 1) / choice.hundredths();
         BigDecimal value = BigDecimal.valueOf(mark).multiply(BigDecimal.valueOf(Math.abs(size)));
         BigDecimal maintenanceRate = BigDecimal.valueOf(maintenanceBps(book, tier), 4);
-        long aboveMaintenance = isIsolated
-                ? choice.equity() - choice.maintenanceMargin()
-                : account.equity() - account.maintenanceMargin();
-        BigDecimal slope = BigDecimal.valueOf(size).subtract(maintenanceRate.multiply(BigDecimal.valueOf(exposure)));
+        long aboveMaintenance =
+                isIsolated ? choice.equity() - maintenance(size, market, mark) : aboveMaintenance(account, books);
+        BigDecimal slope = BigDecimal.valueOf(size).subtract(maintenancePerPrice(size, book));
         return JsonObject.of("tradeMode", isIsolated ? 1 : 0)
                 .put(
                         "leverage",
@@ -77,8 +77,44 @@ final class PositionMargins {
                 .put("liqPrice", size == 0 ? "" : liquidationPrice(market, mark, aboveMaintenance, slope));
     }
 
+    /** Of the cross pool, once a liquidation has cancelled its orders and so freed what they hold. */
+    private static long aboveMaintenance(AccountStatement account, LiveBooks books) {
+        long above = account.equity();
+        for (AccountStatement.Balance balance : account.balances()) {
+            above += balance.assetId() == AccountDocuments.MARGIN_ASSET ? balance.holds() : 0;
+        }
+        for (AccountStatement.Leverage choice : account.leverages()) {
+            above -= choice.margin();
+        }
+        for (AccountStatement.Position held : account.positions()) {
+            if (held.size() != 0 && account.leverageOn(held.instrumentId()).mode() != MarginMode.Isolated) {
+                Market market = books.markets().withId(held.instrumentId());
+                above -= maintenance(held.size(), market, books.markOf(market, account));
+            }
+        }
+        return above;
+    }
+
+    /** In atoms, for a position with no orders. */
+    private static long maintenance(long size, Market market, long mark) {
+        return maintenancePerPrice(size, market.listing())
+                .multiply(BigDecimal.valueOf(mark))
+                .divide(market.unitsOfValue(1), 0, RoundingMode.CEILING)
+                .longValueExact();
+    }
+
+    private static BigDecimal maintenancePerPrice(long size, ReferenceData.Instrument book) {
+        return BigDecimal.valueOf(maintenanceBps(book, tier(book, Math.abs(size))), 4)
+                .multiply(BigDecimal.valueOf(Math.abs(size)));
+    }
+
+    private static long tier(ReferenceData.Instrument book, long exposure) {
+        return Math.min(HIGHEST_TIER, Math.max(0, exposure - 1) / book.tierQuantity());
+    }
+
     /**
-     * The mark at which the pool would come to its maintenance margin, if no other mark moved. It is empty if there is none.
+     * The mark at which the position would be closed, if no other mark moved. Orders do not count, since a liquidation first cancels those. It is
+     * empty if there is none.
      *
      * @param slope what the pool gains over that margin as the mark rises by a unit
      */

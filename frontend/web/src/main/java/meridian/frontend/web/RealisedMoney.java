@@ -2,6 +2,7 @@ package meridian.frontend.web;
 
 import io.vertx.core.json.JsonObject;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -65,9 +66,18 @@ record RealisedMoney(AccountPast past, Query query) {
                 .after(
                         rows.subList(0, Math.min(seen, rows.size())),
                         row -> row.fill().timeNanos());
+        Map<Long, Long> fromFund = closes.isEmpty()
+                ? Map.of()
+                : past.read(
+                        past.account().sequence(),
+                        history -> history.settledWithFund(
+                                closes.get(closes.size() - 1).fill().timeNanos(),
+                                closes.get(0).fill().timeNanos()));
         Ids ids = past.idsOf(closes.stream().map(row -> row.fill().order()));
         return Documents.page(
-                closes.stream().map(row -> close(row, market(row), ids)), past.cursor(next, LongStream.empty()));
+                closes.stream()
+                        .map(row -> close(row, fromFund.getOrDefault(row.fill().executionId(), 0L), market(row), ids)),
+                past.cursor(next, LongStream.empty()));
     }
 
     private JsonObject funding(BiFunction<Row, Market, JsonObject> fields) {
@@ -105,8 +115,13 @@ record RealisedMoney(AccountPast past, Query query) {
         });
     }
 
-    private static JsonObject close(Row row, Market market, Ids ids) {
+    /** @param fromFund less any penalty */
+    private static JsonObject close(Row row, long fromFund, Market market, Ids ids) {
         Fill fill = row.fill();
+        long fee = BigDecimal.valueOf(fill.fee())
+                .multiply(BigDecimal.valueOf(row.closed()))
+                .divide(BigDecimal.valueOf(fill.quantity()), 0, RoundingMode.HALF_EVEN)
+                .longValueExact();
         BigDecimal exit = BigDecimal.valueOf(fill.price()).multiply(BigDecimal.valueOf(row.closed()));
         BigDecimal entry = exit.add(market.unitsOfValue(fill.side() == Side.Buy ? fill.proceeds() : -fill.proceeds()));
         return JsonObject.of("symbol", market.symbol(), "side", fill.side().name())
@@ -117,8 +132,8 @@ record RealisedMoney(AccountPast past, Query query) {
                 .put("avgExitPrice", market.price(fill.price()))
                 .put("cumEntryValue", market.value(entry))
                 .put("cumExitValue", market.value(exit))
-                .put("closeFee", market.money(fill.fee()))
-                .put("closedPnl", market.money(fill.proceeds() - fill.fee() - row.funding()))
+                .put("closeFee", market.money(fee))
+                .put("closedPnl", market.money(fill.proceeds() - fee - row.funding() + fromFund))
                 .put("createdTime", time(row))
                 .put("updatedTime", time(row));
     }

@@ -32,6 +32,18 @@ class CallersTest {
     }
 
     @Test
+    void aCheckOfHealthOnAnOlderConnectionSaysThatItIsFullToo() {
+        Callers.Place balancer = from("192.0.2.1");
+        List.of("192.0.2.2", "192.0.2.3").forEach(this::from);
+        Callers.Place last = from("192.0.2.4");
+
+        assertThatThrownBy(() -> balancer.admit(request(), true)).hasMessageContaining("its 4 connections");
+        assertThat(balancer.admit(request(), false).address()).isEqualTo("192.0.2.1");
+        last.leave();
+        assertThat(balancer.admit(request(), true).address()).isEqualTo("192.0.2.1");
+    }
+
+    @Test
     void onlyADeclaredProxyIsBelievedAndOnlyForWhatItSaw() {
         assertThat(addressOf("192.0.2.1", "198.51.100.9")).isEqualTo("192.0.2.1");
         assertThat(addressOf("10.0.0.7", "203.0.113.1, 198.51.100.9:4711", "10.0.0.8"))

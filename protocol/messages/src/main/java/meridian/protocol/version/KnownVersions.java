@@ -45,6 +45,7 @@ import meridian.protocol.sbe.OrderRenamedEncoder;
 import meridian.protocol.sbe.OrderReportEncoder;
 import meridian.protocol.sbe.OrderTriggeredEncoder;
 import meridian.protocol.sbe.OrdersQueryEncoder;
+import meridian.protocol.sbe.PositionReportEncoder;
 import meridian.protocol.sbe.PrepareRollbackEncoder;
 import meridian.protocol.sbe.ProceedEncoder;
 import meridian.protocol.sbe.ProtectionTrippedEncoder;
@@ -275,7 +276,9 @@ public final class KnownVersions {
             .withState("venue.clocksInDoubt")
             .withState("instrument.awaitsClocks");
 
-    private static final ClusterVersion SEVEN = new ClusterVersion(7, 2);
+    private static final ClusterVersion SEVEN = new ClusterVersion(7, 2)
+            // The mark at which a position has been valued.
+            .withFields(PositionReportEncoder.TEMPLATE_ID, PositionReportEncoder.markPriceEncodingOffset());
 
     public static final ClusterVersions ALL = new ClusterVersions(new ClusterVersion(3, 2), FOUR, FIVE, SIX, SEVEN);
 

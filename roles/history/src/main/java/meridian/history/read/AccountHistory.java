@@ -33,6 +33,13 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
     private static final int LARGEST_SLICE = 8_192;
     private static final long LONGEST_SEARCH_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /**
+     * An order's events as they happened. Within one record it is accepted or amended, then released, then reduced by the venue, each time to
+     * a smaller quantity, and then cancelled. So the rows say their own order, wherever and by whichever release they have been stored.
+     */
+    private static final String IN_ORDER = """
+            sequence, event <> 'Accepted', event = 'Cancelled', trigger_price is null, event <> 'Triggered', quantity desc""";
+
     /** Its orders' values are in atoms, and leave out fills from before cluster version 5. */
     public AccountHistory(Sql sql, int accountId) {
         this(sql, accountId, fill -> BigDecimal.valueOf(Objects.requireNonNullElse(fill.notional(), 0L)));
@@ -150,7 +157,7 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
             }
         };
         sql.forEach(
-                "select * from " + search().eventsOfOrder() + " order by sequence, event = 'Cancelled', event",
+                "select * from " + search().eventsOfOrder() + " order by " + IN_ORDER,
                 found,
                 accountId,
                 id.sessionId(),
@@ -235,6 +242,20 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
                 throughSequence,
                 page.limit(),
                 page.skipped());
+    }
+
+    /** What the insurance fund has paid in the records of a period, less their penalties, by the account's last execution in each. */
+    public Map<Long, Long> settledWithFund(long fromNanos, long throughNanos) throws SQLException {
+        Map<Long, Long> amounts = new HashMap<>();
+        sql.forEach(
+                """
+                select (select max(execution_id) from fills f where f.account_id = l.account_id and f.time_nanos = l.time_nanos and f.sequence = l.sequence), amount
+                from ledger l where account_id = ? and time_nanos between ? and ? and kind in ('LiquidationPenalty', 'InsurancePayment')""",
+                row -> amounts.merge(row.getLong(1), row.getLong(2), Long::sum),
+                accountId,
+                fromNanos,
+                throughNanos);
+        return amounts;
     }
 
     /**

@@ -50,7 +50,8 @@ final class PostgresDatabase implements Database {
     /** The server gives up on a lock too, or each of the role's attempts would leave a process waiting there. */
     private PGSimpleDataSource roleSource() {
         PGSimpleDataSource source = source();
-        source.setOptions("-c lock_timeout=" + patienceSeconds + "s");
+        // Its transactions must see what its other connections commit meanwhile, whatever the server's default is.
+        source.setOptions("-c default_transaction_isolation=read\\ committed -c lock_timeout=" + patienceSeconds + "s");
         return source;
     }
 

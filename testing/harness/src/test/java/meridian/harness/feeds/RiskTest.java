@@ -60,6 +60,7 @@ class RiskTest {
         assertThat(account.sequence()).isEqualTo(venue.core.sequence());
         assertThat(account.balances()).containsExactly(new Balance(USD, 110_000, 0));
         assertThat(account.positions()).containsExactly(new Position(1, 100, 1_000_000, -10_000, 0, 0));
+        assertThat(account.marks()).containsOnlyKeys(1).containsValue(9_900L);
         assertThat(List.of(account.equity(), account.initialMargin(), account.maintenanceMargin(), account.free()))
                 .containsExactly(100_000L, 99_000L, 49_500L, 1_000L);
     }

@@ -33,7 +33,10 @@ import meridian.platform.disk.DataFormat;
 import meridian.protocol.sbe.InstrumentKind;
 import meridian.protocol.sbe.InstrumentStatus;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
         name = "up",
@@ -53,6 +56,19 @@ public final class UpCommand extends ClusterCommand {
     private static final Duration FEEDS_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration WEB_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    private static final Set<String> FOR_A_NEW_CLUSTER = Set.of(
+            "--layout",
+            "--nodes",
+            "--set",
+            "--base-port",
+            "--distribution",
+            "--tls",
+            "--fault-injection",
+            "--two-sites",
+            "--empty");
+
+    @Spec
+    private CommandSpec command;
 
     // Spread lets each role fail or restart alone; no gain in speed was found. It is off because it runs 13 copies of
     // the core against 5, and in one run at peak its p99 was 1,163 ms against 344. Choose it when the roles have
@@ -135,8 +151,23 @@ public final class UpCommand extends ClusterCommand {
                 out().println("There is no example venue for simulated traders to trade on.");
             }
             describe(cluster, isExample);
+            if (!isNew) {
+                nameIgnoredOptions();
+            }
         }
         return 0;
+    }
+
+    private void nameIgnoredOptions() {
+        String ignored = command.commandLine().getParseResult().matchedOptions().stream()
+                .map(OptionSpec::longestName)
+                .filter(FOR_A_NEW_CLUSTER::contains)
+                .distinct()
+                .collect(Collectors.joining(", "));
+        if (!ignored.isEmpty()) {
+            out().println("Note: this cluster existed already, and is as it was made, whatever " + ignored
+                    + " says. For a new one, give --cluster another directory, or first run 'down --erase'.");
+        }
     }
 
     /** A real venue may have sessions with the example's numbers, and must never get its made-up prices. */
