@@ -58,6 +58,7 @@ async function aSilentFeedsBookIsRefusedAfterTwoSeconds() {
     assert.deepEqual([await status('orderbook'), await status('tickers')], [503, 503]);
   } finally {
     for (const node of frontEnds) await meridian(`wake ${node}`);
+    for (const node of frontEnds) await meridian(`await-ready ${node}`);
   }
   await isServed();
 }
