@@ -85,9 +85,8 @@ public final class Raft {
     }
 
     public void onTakeOver(Position leaderLast) {
-        if (state.guard.mayStand()) {
-            urgedInTerm = Math.max(urgedInTerm, leaderLast.term());
-            election.succeed(leaderLast);
+        if (state.guard.mayStand() && election.succeed(leaderLast)) {
+            urgedInTerm = leaderLast.term();
         }
     }
 
@@ -166,6 +165,13 @@ public final class Raft {
         }
         boolean awaitsAnother = (state.hasVotedForAnother() || leaderId() != NOBODY) && !contact.hasHungUp();
         return !awaitsAnother && election.beginEarly();
+    }
+
+    /** For a later term that a member has reported, although it answers no append. Any leader of an earlier one steps down. */
+    public void onLaterTerm(long term) {
+        if (term > state.term()) {
+            state.follow(term, NOBODY);
+        }
     }
 
     /** Returns whether a handover has begun. It abandons a change of members that is not yet in the log. */
