@@ -211,13 +211,15 @@ public abstract class OperatorRequests {
 
     private CompletableFuture<Response.Done> deposit(
             int accountId, int assetId, long amount, ReferenceFields reference) {
-        return call(buffer -> reference.leaveOutEmptyText(new DepositEncoder()
-                .wrapAndApplyHeader(buffer, 0, header())
-                .accountId(accountId)
-                .assetId(int16(assetId))
-                .amount(amount)
-                .reference(reference.number())
-                .referenceText(reference.text())));
+        return call(buffer -> reference.leaveOutEmptyText(
+                new DepositEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .accountId(accountId)
+                        .assetId(int16(assetId))
+                        .amount(amount)
+                        .reference(reference.number())
+                        .referenceText(reference.text()),
+                DepositEncoder.referenceTextEncodingOffset()));
     }
 
     /**
@@ -236,13 +238,15 @@ public abstract class OperatorRequests {
 
     private CompletableFuture<Response.Done> withdraw(
             int accountId, int assetId, long amount, ReferenceFields reference) {
-        return call(buffer -> reference.leaveOutEmptyText(new WithdrawEncoder()
-                .wrapAndApplyHeader(buffer, 0, header())
-                .accountId(accountId)
-                .assetId(int16(assetId))
-                .amount(amount)
-                .reference(reference.number())
-                .referenceText(reference.text())));
+        return call(buffer -> reference.leaveOutEmptyText(
+                new WithdrawEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .accountId(accountId)
+                        .assetId(int16(assetId))
+                        .amount(amount)
+                        .reference(reference.number())
+                        .referenceText(reference.text()),
+                WithdrawEncoder.referenceTextEncodingOffset()));
     }
 
     /** Adds to the insurance fund, with a reference as for {@link #deposit(int, int, long, String)}. */
@@ -256,11 +260,13 @@ public abstract class OperatorRequests {
     }
 
     private CompletableFuture<Response.Done> fundInsurance(long amount, ReferenceFields reference) {
-        return call(buffer -> reference.leaveOutEmptyText(new FundInsuranceEncoder()
-                .wrapAndApplyHeader(buffer, 0, header())
-                .amount(amount)
-                .reference(reference.number())
-                .referenceText(reference.text())));
+        return call(buffer -> reference.leaveOutEmptyText(
+                new FundInsuranceEncoder()
+                        .wrapAndApplyHeader(buffer, 0, header())
+                        .amount(amount)
+                        .reference(reference.number())
+                        .referenceText(reference.text()),
+                FundInsuranceEncoder.referenceTextEncodingOffset()));
     }
 
     /** Takes back the deposit with that reference, once. The venue's fee balance pays what the account no longer has free. */
@@ -270,6 +276,14 @@ public abstract class OperatorRequests {
                 .wrapAndApplyHeader(buffer, 0, header())
                 .reference(fields.number())
                 .referenceText(fields.text()));
+    }
+
+    /**
+     * Sends deposits, withdrawals and corrections that the venue refuses once this number has been closed, by a withdrawal of 0 under it. It
+     * needs cluster version 7.
+     */
+    public OperatorRequests unless(long closedNumber) {
+        return new ConditionalRequests(this, closedNumber);
     }
 
     /** Undoes an execution, once. The venue cannot check its terms, so take every field from the two fills. */
@@ -326,7 +340,7 @@ public abstract class OperatorRequests {
     }
 
     /**
-     * Replaces a book's price feeds. A perpetual needs three or more, since fewer cannot outvote a wrong one. With none, an operator sets its index.
+     * Replaces a book's price feeds. A perpetual needs three or more, since fewer cannot outvote a wrong one. With none, an operator sets its index, and it takes only closing orders.
      *
      * @param quorum more than half of them, or 0 for the least such number
      */

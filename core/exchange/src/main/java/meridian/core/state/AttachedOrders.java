@@ -9,13 +9,15 @@ import org.agrona.collections.IntArrayList;
 
 /** The stops that belong to an order or a position, and those orders. Fills only change their stages, and a review does the rest. */
 public final class AttachedOrders extends OrderAttribute {
-    /** A parent is dormant until it has opened its position, and then armed. The last two do not outlast a record. */
+    /** A parent is dormant until it has opened its position, and then armed. The last three do not outlast a record. */
     public enum Stage {
         UNCLAIMED,
         DORMANT,
         ARMED,
         DUE,
-        ENDED
+        ENDED,
+        /** A parent that has lost one of its stops. */
+        EXPOSED
     }
 
     private static final Stage[] STAGES = Stage.values();
@@ -60,17 +62,27 @@ public final class AttachedOrders extends OrderAttribute {
 
     /** It claims all of its session's unclaimed stops. */
     public void addParent(Order parent) {
-        for (int stop; (stop = firstUnclaimed(parent.account(), parent.session())) != NONE; unclaimed--) {
-            sorted.remove(stop);
+        for (int stop; (stop = firstUnclaimed(parent.account(), parent.session())) != NONE; ) {
             set(stop, PARENT, parent.id());
-            setStage(stop, Stage.DORMANT);
-            set(stop, LIST, listOf(parent.account(), parent.instrument()));
-            sorted.add(stop);
+            claim(stop, Stage.DORMANT, parent);
         }
         int row = attach(parent);
         set(row, PARENT, parent.id());
         setStage(row, Stage.DORMANT);
         list(row, parent);
+    }
+
+    /** For an unclaimed stop, which then belongs to the same position as that one. */
+    public void giveToPosition(int row, Order other) {
+        claim(row, Stage.ARMED, other);
+    }
+
+    private void claim(int row, Stage stage, Order by) {
+        unclaimed--;
+        sorted.remove(row);
+        setStage(row, stage);
+        set(row, LIST, listOf(by.account(), by.instrument()));
+        sorted.add(row);
     }
 
     /** For an account that has any of these, once the fill is in its position. */
@@ -87,6 +99,16 @@ public final class AttachedOrders extends OrderAttribute {
             hasChanged |= stage(row) != stage;
         }
         if (hasChanged) {
+            reviewLater(order);
+        }
+    }
+
+    /** For an order that the venue is cancelling. If it is a stop, its parent must not go on without it. */
+    public void onTakenAway(Order order) {
+        int row = of(order);
+        int parent = order.isReduceOnly() && stage(row) != Stage.ENDED ? parentOf(row) : NONE;
+        if (parent != NONE && stage(parent) != Stage.ENDED) {
+            setStage(parent, Stage.EXPOSED);
             reviewLater(order);
         }
     }

@@ -20,6 +20,7 @@ public final class State {
     public final Assets assets = store.add(new Assets(store));
     public final Transfers transfers = store.add(new Transfers(store));
     public final SimilarTransfers similarTransfers = store.add(new SimilarTransfers(store));
+    public final Debts debts = store.add(new Debts(this));
     public final Pricing pricing = store.add(new Pricing(store));
     public final Instruments instruments = store.add(new Instruments(store, assets, pricing));
     public final FeedPrices feedPrices = store.add(new FeedPrices(store, instruments));
@@ -28,6 +29,7 @@ public final class State {
     public final Accounts accounts = store.add(new Accounts(store));
     public final MarginChoices choices = store.add(new MarginChoices(store, this));
     public final FeeTiers feeTiers = store.add(new FeeTiers(store));
+    public final BorneLosses losses = store.add(new BorneLosses(this));
     public final Backstops backstops = store.add(new Backstops(store));
     public final SubAccounts subAccounts = store.add(new SubAccounts(store, passing));
     public final Sessions sessions = store.add(new Sessions(store));
@@ -50,7 +52,7 @@ public final class State {
     public final StopQueues stopQueues = store.add(new StopQueues(store, looseEnds));
     // Each OrderAttribute comes here, before the orders.
     public final AttachedOrders attached = store.add(new AttachedOrders(this));
-    public final Stops stops = store.add(new Stops(store, orderAttributes, stopQueues, attached));
+    public final Stops stops = store.add(new Stops(this));
     public final Pairs pairs = store.add(new Pairs(store, orderAttributes));
     public final Expiries expiries = store.add(new Expiries(this));
     public final ReleasedStops releasedStops = store.add(new ReleasedStops(this));
@@ -67,6 +69,7 @@ public final class State {
     public final SafeguardRows safeguardRows = store.add(new SafeguardRows(this));
     public final CancelJobs cancelJobs = store.add(new CancelJobs(store));
     public final RollCallQueue rollCallQueue = store.add(new RollCallQueue(store));
+    public final SparedAccounts spared = store.add(new SparedAccounts(this));
     public final DeleveragingLines deleveragingLines = store.add(new DeleveragingLines(store, passing));
     public final CancelQuotas cancelQuotas = store.add(new CancelQuotas(store));
     public final SweepQuotas sweepQuotas = store.add(new SweepQuotas(store, venue));
@@ -89,9 +92,10 @@ public final class State {
         version = store.add(new Version(store, known, passing));
         instruments.followStatuses(book -> {
             auctions.onNewStatus(book);
+            stops.onNewStatus(book);
             stopQueues.lookAt(book);
         });
-        passing.add(instruments, Instruments.LAST_TRADE);
+        passing.add(instruments, Instruments.LAST_TRADE, Instruments.CLEARED_ACCOUNTS, Instruments.TOO_FEW_FEEDS);
         version.follow(() -> instruments.onVersion(version.active()));
         version.follow(() -> footprint.onVersion(version.active()));
         rejectedRecords = store.add(new RejectedRecords(store));

@@ -28,6 +28,8 @@ public final class TagMemory implements TagPages.Entries {
     private static final int MOVE = 3;
     /** An order that has traded or been renamed, or whose numbers are too great for the short form. */
     private static final int WHOLE = 4;
+    /** A rejection, and then the words of the tag that its request named. */
+    private static final int REJECTED_REPLACE = 5;
 
     private static final int SHORT_WORDS = 4;
     private static final int WHOLE_WORDS = 7;
@@ -112,14 +114,19 @@ public final class TagMemory implements TagPages.Entries {
         return pages.hasPlace(account, closes);
     }
 
-    /** The account must not have the tag. */
+    /** The account must not have the tag, or only for the same rejection without a place. */
     public void addRejection(Session session, Tag tag, TagOutcome outcome) {
         takePrint(session.account(), tag);
         long fields = REASON.pack(outcome.rejection.value())
                 | DETAIL.pack(outcome.detail)
                 | FAULTY_TAG.pack(outcome.faultyTag);
-        Kind kind = hasPlace(session.account(), false) ? Kind.UNTRADED : Kind.UNPLACED;
-        finish(begin(session.id(), kind, REJECTED, fields, outcome.allowed, outcome.actual));
+        Kind kind = outcome.isUnplaced ? Kind.UNPLACED : Kind.UNTRADED;
+        int form = outcome.original.isEmpty() ? REJECTED : REJECTED_REPLACE;
+        int at = begin(session.id(), kind, form, fields, outcome.allowed, outcome.actual);
+        for (int word = SHORT_WORDS; word < wordsOf(form); word++) {
+            pages.write(at + word, outcome.original.words[word - SHORT_WORDS]);
+        }
+        finish(at);
     }
 
     /** Null unless the account has made a move with this one's reference. */
@@ -182,22 +189,28 @@ public final class TagMemory implements TagPages.Entries {
     /** Returns whether the account has the tag. An order's earlier tags count only for as long as the order is known. */
     boolean lookUp(int account, Tag tag, TagOutcome into) {
         takePrint(account, tag);
+        boolean isKnown = false;
         for (int others = 0; ; others++) {
             int at = find(account, false, others);
             if (at == HashIndex.NONE) {
-                return false;
+                return isKnown;
             }
-            if (get(at, FORM) == REJECTED) {
+            if (get(at, FORM) == REJECTED || get(at, FORM) == REJECTED_REPLACE) {
                 RejectReason reason = RejectReason.get((short) get(at, REASON));
                 into.setRejection(
                         reason, get(at, DETAIL), pages.read(at + 2), pages.read(at + 3), (int) get(at, FAULTY_TAG));
-                return true;
-            }
-            if (get(at, FORM) != RENAMED) {
+                for (int word = SHORT_WORDS; word < words(at); word++) {
+                    into.original.words[word - SHORT_WORDS] = pages.read(at + word);
+                }
+                into.isUnplaced = pages.isUnplacedAt(at);
+                if (!into.isUnplaced) {
+                    return true;
+                }
+                isKnown = true; // It may have been given a place since.
+            } else if (get(at, FORM) != RENAMED) {
                 readEnded(at, into);
                 return true;
-            }
-            if (follow(account, pages.sessionAt(at), pages.read(at + 2), into)) {
+            } else if (follow(account, pages.sessionAt(at), pages.read(at + 2), into)) {
                 return true;
             }
         }
@@ -311,7 +324,7 @@ public final class TagMemory implements TagPages.Entries {
 
     /** Writes an entry's first four words, with the fingerprint in hand, and returns its address. */
     private int begin(int session, Kind kind, int form, long fields, long third, long fourth) {
-        int at = pages.reserve(session, kind, form == WHOLE ? WHOLE_WORDS : SHORT_WORDS);
+        int at = pages.reserve(session, kind, wordsOf(form));
         pages.write(at, print);
         pages.write(at + 1, printEnd | FORM.pack(form) | fields);
         pages.write(at + 2, third);
@@ -337,7 +350,11 @@ public final class TagMemory implements TagPages.Entries {
     }
 
     private int words(int at) {
-        return get(at, FORM) == WHOLE ? WHOLE_WORDS : SHORT_WORDS;
+        return wordsOf(get(at, FORM));
+    }
+
+    private static int wordsOf(long form) {
+        return form == WHOLE ? WHOLE_WORDS : form == REJECTED_REPLACE ? SHORT_WORDS + Tag.WORDS : SHORT_WORDS;
     }
 
     private long get(int at, Field field) {

@@ -39,7 +39,24 @@ final class Rollback {
             });
         } else if (earlierVersion == 5) {
             leaveVersionSix();
+        } else {
+            leaveVersionSeven();
         }
+    }
+
+    /** The rest of its state is worked out afresh when it becomes active again. */
+    private void leaveVersionSeven() {
+        require(
+                venue.instruments.values().stream().noneMatch(book -> book.waiting.hasFixed()),
+                RejectReason.VersionInUse);
+        venue.rollCallsStoppedUntilNanos = 0;
+        for (Instrument book : venue.instruments.values()) {
+            book.hasTooFewFeeds = false;
+            book.clearedThroughId = 0;
+        }
+        venue.everyAccount.forEach(account -> account.sparedUntilNanos = 0);
+        venue.bustDebts.forget();
+        venue.earmarks.forget();
     }
 
     private void leaveVersionSix() {
