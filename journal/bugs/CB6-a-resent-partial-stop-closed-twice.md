@@ -14,7 +14,7 @@ Stops in the mode `Partial` add up, and nothing told a copy from a new request.
 
 ## Fix
 
-A request all of whose partial stops the position has already gets 110072, as the copy of an order does, and changes nothing. A copy that comes after those stops have triggered, or within milliseconds of the first, still cannot be told from a new request.
+If the position has all of a request's partial stops already, they are left out. With nothing left it gets 110072, as the copy of an order does. A copy that comes after those stops have triggered still cannot be told from a new request. CD4 and CD5 were mistakes in this fix.
 
 ## Test
 

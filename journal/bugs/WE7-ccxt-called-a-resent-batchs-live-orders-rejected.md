@@ -1,6 +1,6 @@
 # WE7: ccxt called the live orders of a resent batch rejected
 
-Status: fixed.
+Status: fixed, except where the terms cannot be compared (CD6).
 
 Found by: an outside test of the web API, at f7269d1f2.
 

@@ -78,6 +78,13 @@ async function aResentBatchCallsNoAcceptedOrderRejected() {
   assert.deepEqual(first.filter((outcome) => outcome.endsWith('rejected')), ['rests rejected', 'wrong rejected']);
   assert.deepEqual(outcomes(await send(...batch)), first);
   assert.deepEqual((await send(bid('rests', 58_000))).map(({ info }) => Number(info.code)), [110072]);
+
+  const exit = (clientOrderId, amount, price, params) => ({ symbol: PERPETUAL, type: price ? 'limit' : 'market', side: 'sell', amount, price, params: { clientOrderId, reduceOnly: true, ...params } });
+  const codes = async (...orders) => (await send(...orders)).map(({ info }) => Number(info.code ?? 0));
+  const exits = [exit('exit', 0.005, 61_000), exit('close', 0.005), exit('guard', 0.005, undefined, { triggerPrice: 50_000, triggerDirection: 'below' })];
+  assert.deepEqual([await codes(...exits), await codes(...exits)], [[0, 0, 0], [0, 0, 0]]);
+  const others = [exit('exit', 0.01, 61_000), { ...exits[2], params: { ...exits[2].params, clientOrderId: 'close' } }, exit('guard', 0.005), { ...batch[0], params: { clientOrderId: 'rests', postOnly: true } }];
+  assert.deepEqual(await codes(...others), [110072, 110072, 110072, 110072]);
 }
 
 async function fundingAndClosedProfitAreThoseOfTheLedger() {

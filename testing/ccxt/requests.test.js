@@ -223,7 +223,32 @@ async function aResentStopForAPartIsNotAddedAgain() {
   assert.deepEqual((await patiently(() => holder.fetchOpenOrders(PERPETUAL))).map(({ amount }) => amount).sort(), [0.01, 0.01, 0.02, 0.02]);
 }
 
+async function aRequestThatRepeatsAStopForAPartDoesTheRest() {
+  const holder = await newTrader(293);
+  const book = { category: 'linear', symbol: holder.market(PERPETUAL).id };
+  await place(holder, PERPETUAL, 'buy', 0.05, 60_100);
+  for (const more of [{ takeProfit: '70000', tpSize: '0.02' }, { trailingStop: '5000' }, { takeProfit: '0' }]) {
+    await patiently(() => holder.privatePostV5PositionTradingStop({ ...book, tpslMode: 'Partial', stopLoss: '50000', slSize: '0.01', ...more })).catch((failure) => assert.match(failure.message, /110072/));
+  }
+  const { list } = (await patiently(() => holder.privateGetV5OrderRealtime(book))).result;
+  assert.deepEqual(list.map(({ stopOrderType }) => stopOrderType.replace('Partial', '')).sort(), ['StopLoss', 'TrailingStop']);
+}
+
+async function copiesOfAStopForAPartThatOverlapLeaveOne() {
+  const holder = await newTrader(294);
+  const book = { category: 'linear', symbol: holder.market(PERPETUAL).id };
+  await place(holder, PERPETUAL, 'buy', 0.05, 60_100);
+  for (let round = 1; round <= 5; round++) {
+    // The zeros set the signatures apart, as a later timestamp would.
+    const set = (slSize) => holder.privatePostV5PositionTradingStop({ ...book, tpslMode: 'Partial', stopLoss: `${50_000 + round}`, slSize });
+    await Promise.all(['0.01', '0.010', '0.0100'].map((size) => patiently(() => set(size)).catch((failure) => assert.match(failure.message, /110072/))));
+    assert.equal((await patiently(() => holder.privateGetV5OrderRealtime(book))).result.list.length, round);
+  }
+}
+
 await play(
+  aRequestThatRepeatsAStopForAPartDoesTheRest,
+  copiesOfAStopForAPartThatOverlapLeaveOne,
   aResentStopForAPartIsNotAddedAgain,
   requestsForOnePositionsStopsThatOverlapLeaveOneOfEachKind,
   noFieldOfAnOrderIsIgnored,

@@ -136,18 +136,24 @@ final class OrderRequests {
         });
     }
 
-    /** Whether the order has the request's terms, as far as the venue keeps them and does not change them by itself. */
+    /** Whether the order is seen to have the request's terms. It shows no amount to spend and no stops, nor a trigger once it has ended. */
     static boolean asksFor(OwnOrder order, Query fields, Markets markets) {
         Market market = markets.findAtAnyAge(fields.category(), fields.text("symbol"));
         ExtendedOrderDecoder asked = new ExtendedOrderDecoder()
                 .wrapAndApplyHeader(create(fields, market, "", trigger -> true), 0, new MessageHeaderDecoder());
         return asked.instrumentId() == order.instrumentId()
                 && asked.side() == order.side()
-                && (asked.orderType() == OrderType.Market
-                        ? order.timeInForce() == asked.timeInForce()
-                        : order.price() == asked.price())
-                && (order.reduceOnly() || asked.quoteAmount() != 0 || asked.quantity() == order.quantity())
-                && (order.triggerPrice() == 0 || asked.triggerPrice() == order.triggerPrice());
+                && asked.orderType() == order.type()
+                && asked.timeInForce() == order.timeInForce()
+                && (asked.reduceOnly() == Flag.Yes) == order.reduceOnly()
+                && (asked.orderType() == OrderType.Market || asked.price() == order.price())
+                && asked.quoteAmount() == 0
+                && asked.quantity() == order.quantity()
+                && asked.triggerPrice() == order.triggerPrice()
+                && (asked.triggerPrice() == 0
+                        || (asked.triggerSource() == order.triggerSource()
+                                && (lacksDirection(fields, market) || asked.triggerKind() == order.triggerKind())))
+                && StopTerms.ofOrder(fields, market).isEmpty();
     }
 
     static void attachStops(UnsafeBuffer order, int stops) {

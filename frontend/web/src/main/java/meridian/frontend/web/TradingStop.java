@@ -27,8 +27,9 @@ final class TradingStop {
     private final Ids ids;
     private final Market market;
     private final List<StopTerms> wanted;
-    private final List<StopTerms> added;
     private final boolean isPartial;
+
+    private List<StopTerms> added;
 
     /** Each stop that is sent has a nonce of its own. */
     private int stopsSent;
@@ -79,21 +80,45 @@ final class TradingStop {
         if (size == 0) {
             throw Refusal.badParameter("the account has no position on " + market.symbol());
         }
-        refuseCopy(venue);
+        leaveCopiesOut(venue);
         return size > 0 ? Side.Sell : Side.Buy;
     }
 
-    /** Stops for a part add up, and the request has no ID. So one that would only double them is taken for a copy. */
-    private void refuseCopy(GuestQueries venue) {
-        List<StopTerms> parts =
-                added.stream().filter(stop -> !replacesOthers(stop)).toList();
-        if (!parts.isEmpty()) {
-            List<OwnOrder> open = venue.openOrders(0, market.id());
-            if (parts.stream().allMatch(stop -> open.stream().anyMatch(stop::isOf))) {
-                throw Refusal.rejected(
-                        Rejections.DUPLICATE, "the position has these very stops already; amend them to close more");
-            }
+    /** Stops for a part add up, and the request has no ID. So those that would only double the position's are taken for copies. */
+    private void leaveCopiesOut(GuestQueries venue) {
+        if (parts().isEmpty() || !hasAllParts(venue.openOrders(0, market.id()))) {
+            return;
         }
+        if (wanted.stream().noneMatch(this::replacesOthers)) {
+            throw Refusal.rejected(
+                    Rejections.DUPLICATE, "the position has these very stops already; amend them to close more");
+        }
+        added = added.stream().filter(this::replacesOthers).toList();
+    }
+
+    private List<StopTerms> parts() {
+        return added.stream().filter(stop -> !replacesOthers(stop)).toList();
+    }
+
+    private boolean hasAllParts(List<OwnOrder> open) {
+        return parts().stream().allMatch(stop -> open.stream().anyMatch(stop::isOf));
+    }
+
+    /** A copy that overlaps the first request has not seen its stops beforehand. The later of the two takes its own back. */
+    private Stream<OrderName> doubled(List<OwnOrder> open, List<Response> placed) {
+        if (placed.isEmpty()) {
+            return Stream.empty();
+        }
+        List<OwnOrder> older = open.stream()
+                .filter(order -> order.orderId() < placed.get(0).sequence())
+                .toList();
+        return hasAllParts(older)
+                ? parts().stream().map(stop -> nameOf((Response.OrderAccepted) placed.get(added.indexOf(stop))))
+                : Stream.empty();
+    }
+
+    private OrderName nameOf(Response.OrderAccepted stop) {
+        return OrderName.of(instruction.key().sessionId(), stop.orderRef());
     }
 
     /** Gives their acceptances, or fails. Before cluster version 7 the venue calls the last one's claim to the others an invalid field. */
@@ -120,19 +145,16 @@ final class TradingStop {
                 return CompletableFuture.completedFuture(outcomes);
             }
             Refusal refusal = firstRefusal(outcomes);
-            return cancel(accepted.stream()
-                            .map(stop -> OrderName.of(instruction.key().sessionId(), stop.orderRef())))
-                    .thenApply(cancels -> {
-                        boolean isUndone = IntStream.range(0, accepted.size())
-                                .allMatch(index -> cancels.get(index) instanceof Response.OrderCancelled cancelled
-                                        && cancelled.quantity()
-                                                == accepted.get(index).quantity());
-                        throw isUndone
-                                ? refusal
-                                : Refusal.unknownOutcome(
-                                        refusal.getMessage()
-                                                + "; but another of these stops was accepted and may have traded, so fetch the position");
-                    });
+            return cancel(accepted.stream().map(this::nameOf)).thenApply(cancels -> {
+                boolean isUndone = IntStream.range(0, accepted.size())
+                        .allMatch(index -> cancels.get(index) instanceof Response.OrderCancelled cancelled
+                                && cancelled.quantity() == accepted.get(index).quantity());
+                throw isUndone
+                        ? refusal
+                        : Refusal.unknownOutcome(
+                                refusal.getMessage()
+                                        + "; but another of these stops was accepted and may have traded, so fetch the position");
+            });
         });
     }
 
@@ -164,15 +186,14 @@ final class TradingStop {
 
     /** An order's ID is the number of the record that accepted it. */
     private CompletableFuture<JsonObject> cancelReplaced(Response begun, List<Response> placed) {
-        if (wanted.stream().noneMatch(this::replacesOthers)) {
-            return CompletableFuture.completedFuture(new JsonObject());
-        }
         long through = (placed.isEmpty() ? begun : placed.get(placed.size() - 1)).sequence();
         return trading.queries()
                 .askForOrders(instruction.key(), venue -> venue.openOrders(0, market.id()))
-                .thenCompose(open -> cancel(wanted.stream()
-                        .filter(this::replacesOthers)
-                        .flatMap(stop -> replacedBy(stop, open, through, placed))))
+                .thenCompose(open -> cancel(Stream.concat(
+                        wanted.stream()
+                                .filter(this::replacesOthers)
+                                .flatMap(stop -> replacedBy(stop, open, through, placed)),
+                        doubled(open, placed))))
                 .handle((cancels, failure) -> {
                     if (failure != null
                             || cancels.stream()
