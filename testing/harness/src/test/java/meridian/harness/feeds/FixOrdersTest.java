@@ -590,8 +590,8 @@ class FixOrdersTest {
             again.send("35=2|34=4|7=1|16=0");
             again.send("35=D|34=5|11=c" + BUY);
             again.send("35=5|34=6");
-            // The report that had number 2 before the reset has kept it, and been repeated since the test took that.
-            again.expect("34=2|43=Y|97=Y|11=a", "43=Y|97=Y|11=a", "43=Y|11=b|150=4", "11=c|150=0", "35=5");
+            // The reset's Logon and test took 1 and 2, so the report from before it has the next number.
+            again.expect("34=3|43=Y|97=Y|11=a", "43=Y|11=b|150=4", "11=c|150=0", "35=5");
         }
     }
 
