@@ -2,7 +2,7 @@
 // that, and one is started afterwards, as a standby site's is. Later the venue restarts and loses nothing.
 import assert from 'node:assert/strict';
 import ccxt from 'ccxt';
-import { connect, createKey, meridian, patiently, ready, startWebServer, url } from './venue.js';
+import { connect, createKey, eventually, meridian, patiently, ready, startWebServer, url } from './venue.js';
 
 const SYMBOL = 'BTC/USD';
 const BOOK = { category: 'spot', symbol: 'BTC-USD' };
@@ -41,6 +41,11 @@ const end = Number(/records 1 to (\d+)/.exec(await meridian('restore --from PLAC
 await meridian('up');
 await meridian('confirm-access --changes-are-repeated');
 await meridian('resume --all');
+// A server that has yet to see the books open asks the venue before it refuses an order, and that takes one of the session's numbers.
+await eventually(async () => {
+  assert.equal(Number((await trader.publicGetV5MarketTime()).retExtInfo.lostAfterSeq), end);
+  assert.equal((await trader.publicGetV5MarketInstrumentsInfo(BOOK)).result.list[0].status, 'Trading');
+});
 
 // Each key is told once in its requests and once in its streams, at either server. A new key has lost nothing.
 await assert.rejects(patiently(() => bid(trader, 'refused')), isLoss);
