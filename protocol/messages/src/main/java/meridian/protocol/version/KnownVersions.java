@@ -46,6 +46,7 @@ import meridian.protocol.sbe.OrderRenamedEncoder;
 import meridian.protocol.sbe.OrderReportEncoder;
 import meridian.protocol.sbe.OrderTriggeredEncoder;
 import meridian.protocol.sbe.OrdersQueryEncoder;
+import meridian.protocol.sbe.PositionReportEncoder;
 import meridian.protocol.sbe.PrepareRollbackEncoder;
 import meridian.protocol.sbe.ProceedEncoder;
 import meridian.protocol.sbe.ProtectionTrippedEncoder;
@@ -278,6 +279,8 @@ public final class KnownVersions {
             .withState("instrument.awaitsClocks");
 
     private static final ClusterVersion SEVEN = new ClusterVersion(7, 2)
+            // The mark at which a position has been valued.
+            .withFields(PositionReportEncoder.TEMPLATE_ID, PositionReportEncoder.markPriceEncodingOffset())
             // The back office's transfers.
             .withFields(DepositEncoder.TEMPLATE_ID, DepositEncoder.unlessEncodingOffset())
             .withFields(WithdrawEncoder.TEMPLATE_ID, WithdrawEncoder.unlessEncodingOffset())
