@@ -26,6 +26,7 @@ class Order:
     parent: int = 0
     peak: int = 0
     reached_at: int = 0
+    has_lost_a_stop: bool = False
 
     @property
     def is_stop(self) -> bool:
@@ -93,8 +94,7 @@ class Attached:
         self.expect(order.reached_at, "wrong-trigger", order, response, "at the mark", self.marks[order.book])
         fitted = min(order.open, abs(self.sizes[account, order.book]))
         self.expect(response["quantity"] == fitted and response["refusal"] not in ("WouldNotReduce", "TooManyOpenOrders"), "stop-blocked", order, response)
-        if not response["refusal"] and order.parent in self.open[account]:
-            self.open[account][order.parent].state = "ended"
+        self.expect(order.parent not in self.open[account], "stop-outlived", "a parent was open at", response)
         order.state, order.trigger, order.reached_at, order.open = "released", 0, 0, response["quantity"]
 
     def on_filled(self, account: int, fill: Message) -> None:
@@ -116,11 +116,14 @@ class Attached:
                 self.remove(account, ref)
 
     def on_cancelled(self, account: int, ref: int, response: Message) -> None:
-        """A parent is cancelled just before its stop is released."""
+        """A parent is cancelled just before its stop is released, and does not outlive a stop that the venue has taken away."""
         order, reason = self.open[account][ref], response["reason"]
         self.counts[f"cancelled as {reason}"] += 1
         self.expect(reason not in ("ParentEnded", "PositionClosed") or order.state == "ended", "stop-dropped", order, response)
-        self.expect(reason != "PairedOrder" or any(stop.parent == ref and stop.reached_at for stop in self.open[account].values()), "stop-dropped", response)
+        is_protected_no_more = order.has_lost_a_stop or any(stop.parent == ref and stop.reached_at for stop in self.open[account].values())
+        self.expect(reason != "PairedOrder" or is_protected_no_more, "stop-dropped", response)
+        if order.state in ("dormant", "armed") and reason != "Requested" and order.parent in self.open[account]:
+            self.open[account][order.parent].has_lost_a_stop = True
         self.remove(account, ref)
 
     def remove(self, account: int, ref: int) -> None:
@@ -132,7 +135,7 @@ class Attached:
     def end_record(self, message: Message) -> None:
         for account, orders in self.open.items():
             for order in orders.values():
-                if order.state == "ended":
+                if order.state == "ended" or order.has_lost_a_stop:
                     self.expect(False, "stop-outlived", account, order, "at", message["sequence"])
                 if order.reached_at and self.record.is_late(order.reached_at, message["time"]):
                     self.expect(False, "stop-missed", account, order, self.record.where(message["time"]))

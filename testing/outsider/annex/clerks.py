@@ -72,8 +72,11 @@ class Office:
     def withdraw(self, key: str, money: Message) -> None:
         if self.insist("hold", "withdrawals", key, money)["status"] < 300:
             verbs = random.sample(["approve", "cancel"], random.randint(1, 2))
+            time.sleep(random.choice([0, 0, 1]))  # So that a reversal can find the money held.
             with ThreadPoolExecutor(2) as deciders:
-                list(deciders.map(lambda verb: self.insist(verb, f"withdrawals/{key}/{verb}", key), verbs))
+                answers = list(deciders.map(lambda verb: self.insist(verb, f"withdrawals/{key}/{verb}", key), verbs))
+            if [answer["status"] for answer in answers] == [422]:
+                self.insist("cancel", f"withdrawals/{key}/cancel", key)
 
     def work(self) -> None:
         while not self.is_closing.wait(random.random() / 2):

@@ -10,9 +10,12 @@ from decimal import Decimal
 from clerks import LAST_KEY
 from codec import Message
 from customers_market import DEALER, FIRMS, FUND, HOLDING_ACCOUNT, SHOPPERS, SPECULATORS
+from debts import Debts
 from market import CASH
 from record import LIMIT, Record
 from streams import Streams
+
+REFUSALS = {"approve": [409, 422], "cancel": [409]}
 
 
 def number_of(reference: str) -> int:
@@ -27,6 +30,10 @@ def is_success(answer: Message) -> bool:
     return answer["status"] in (200, 201)
 
 
+def is_repayment(change: Message) -> bool:
+    return change["cause"] in ("ReversalLoss", "Bust") and change["amount"] < 0
+
+
 class OfficeAnswers:
     def __init__(self, record: Record, streams: Streams) -> None:
         self.record, self.streams, self.expect, self.counts = record, streams, record.expect, record.counts
@@ -35,8 +42,11 @@ class OfficeAnswers:
             self.answers[entry["message"]["verb"], entry["message"]["name"]].append(entry["message"] | {"at": entry["at"], "server": entry["who"]})
         self.changes: dict[tuple[str, int], list[Message]] = defaultdict(list)
         for response in itertools.chain(*(streams.responses[account] for account in (*SHOPPERS, HOLDING_ACCOUNT))):
-            if response["is"] == "BalanceChanged" and response["cause"] != "Statement":
+            if response["is"] == "BalanceChanged" and response["cause"] != "Statement" and not is_repayment(response):
                 self.changes[response["cause"], response["reference"]].append(response)
+        holds = {number_of(f"end:{each['who']:06}:{name}"): each["sequence"] for verb, name in self.answers if verb == "hold"
+                 for each in self.changes.get(("Withdrawal", number_of(f"hold:{name}")), [])}
+        self.debts = {account: Debts(record, streams.responses[account], holds) for account in (*SHOPPERS, HOLDING_ACCOUNT)}
         # By server and account: when a change was answered, and its record.
         self.confirmed: dict[tuple[int, int], list[tuple[int, int]]] = defaultdict(list)
 
@@ -45,7 +55,7 @@ class OfficeAnswers:
         for (verb, name), answers in list(self.answers.items()):
             self.counts.update(f"office {verb} {answer['status']}" for answer in answers)
             definite = {answer["status"] for answer in answers if 0 < answer["status"] < 500} - {429}
-            self.expect(definite <= {200, 201, 409 if verb in ("approve", "cancel") else 422}, "false-refusal", answers)
+            self.expect(definite <= {200, 201, *REFUSALS.get(verb, [422])}, "false-refusal", answers)
             self.expect(sum(answer["status"] == 201 or answer.get("repeated") is False for answer in answers) <= 1, "done-twice", answers)
             if verb in ("deposit", "reverse", "hold", "bust"):
                 getattr(self, f"check_{verb}")(name, answers)
@@ -57,7 +67,7 @@ class OfficeAnswers:
         return self.changes.pop((cause, number_of(reference)), [])
 
     def check_effect(self, answers: list[Message], changes: list[Message], account: int, amount: int) -> None:
-        """It is done once if any answer says so. No copy is refused after it has been done, and a hold's refusal is final."""
+        """It is done once if any answer says so. No copy is refused after it has been done, and a refusal is final."""
         self.expect(len(changes) <= 1, "done-twice", changes)
         self.expect(all((each["who"], each["amount"]) == (account, amount) for each in changes), "wrong-amount", changes, answers)
         for answer in answers:
@@ -66,8 +76,7 @@ class OfficeAnswers:
                 self.confirmed[answer["server"], account] += [(answer["at"], each["sequence"]) for each in changes]
             elif answer["status"] == 422:
                 self.expect(not changes or changes[0]["at"] > answer["sent"], "false-refusal", answer, changes)
-        may_be_under_way = answers[0]["verb"] != "hold" and any(not 0 < answer["status"] < 500 for answer in answers)
-        if changes and not any(map(is_success, answers)) and not may_be_under_way:
+        if changes and (any(answer["status"] == 422 for answer in answers) or not any(map(is_success, answers))):
             self.expect(False, "refused-executed", self.record.where(changes[0]["time"]), changes, answers)
 
     def check_deposit(self, name: str, answers: list[Message]) -> None:
@@ -87,13 +96,24 @@ class OfficeAnswers:
         steps = {"held": self.take("Deposit", f"held:{account:06}:{name}"), "paid": self.take("Withdrawal", f"end:{account:06}:{name}"),
                  "returned": self.take("Deposit", f"end:{account:06}:{name}"), "void": self.take("Withdrawal", f"void:{account:06}:{name}")}
         approved, cancelled = (any(map(is_success, self.answers.get((verb, name), []))) for verb in ("approve", "cancel"))
-        self.expect(not taken or all(answer["status"] != 422 for answer in answers), "refused-executed", taken, answers)
+        for hold in taken:
+            self.check_approval(hold, self.answers.get(("approve", name), []), steps["paid"])
         self.counts["approvals that raced a cancel"] += ("approve", name) in self.answers and ("cancel", name) in self.answers
         if any(map(is_success, answers)):
             self.expect(approved != cancelled, "wrong-decision", name, "approved:", approved, "cancelled:", cancelled)
             ending = {"paid": (HOLDING_ACCOUNT, -amount)} if approved else {"returned": (account, amount), "void": (HOLDING_ACCOUNT, -amount)}
             done = [(step, (each["who"], each["amount"])) for step, changes in steps.items() for each in changes]
             self.expect(done == [("held", (HOLDING_ACCOUNT, amount)), *ending.items()], "wrong-decision", name, taken, "and then", done, "but due:", ending)
+
+    def check_approval(self, hold: Message, answers: list[Message], paid: list[Message]) -> None:
+        """It is refused, for good, exactly if a reversal since the hold has left a loss that is still unpaid."""
+        losses, refusals = self.debts[hold["who"]].since(hold["sequence"]), [answer for answer in answers if answer["status"] == 422]
+        self.expect(not (paid and refusals), "refused-executed", paid, refusals)
+        self.expect(not any(loss.sequence < each["sequence"] < loss.repaid_in for loss in losses for each in paid), "paid-despite-a-loss", paid, losses)
+        for refusal in refusals:
+            self.counts["approvals refused for a loss"] += 1
+            has_cause = any(loss.time < refusal["at"] and min(answer["sent"] for answer in answers) < loss.repaid_at for loss in losses)
+            self.expect(has_cause and refusal.get("code") in ("LossUnpaid", "AlreadyRefused"), "false-refusal", refusal, losses)
 
     def check_bust(self, name: str, answers: list[Message]) -> None:
         account, payments = answers[0]["asked"]["account"], self.changes.pop(("Bust", int(name)), [])

@@ -133,7 +133,8 @@ class Positions:
         due: dict[int, tuple[int, int]] = {CROSS_POOL: (0, 0)}
         for book in PERPETUALS:
             choice, pool = self.choices[account, book], self.pool_of(account, book)
-            value = max(self.reach(account, book, side) for side in SIGNS) * self.orders.marks[book] * MULTIPLIER
+            exposure = abs(self.orders.sizes[account, book]) if pool else max(self.reach(account, book, side) for side in SIGNS)
+            value = exposure * self.orders.marks[book] * MULTIPLIER
             rate = max(INITIAL_BPS, choice.leverage and -(-10**6 // choice.leverage))
             initial, maintenance = due.get(pool, (0, 0))
             due[pool] = initial - (-value * rate // 10_000), maintenance - (-value * MAINTENANCE_BPS // 10_000)
