@@ -23,7 +23,7 @@ from traders import SIGNS, keep, order, until
 from wire import Connection, Feed, Session, Venue
 
 OPPOSITE = {"Buy": "Sell", "Sell": "Buy"}
-MARKS = dict.fromkeys(PERPETUALS, MID)
+MARKS, JUMPS = dict.fromkeys(PERPETUALS, MID), dict.fromkeys(PERPETUALS, 0)
 
 
 def at_market(book: int, side: str, quantity: int, **more: object) -> Message:
@@ -31,15 +31,13 @@ def at_market(book: int, side: str, quantity: int, **more: object) -> Message:
 
 
 class Prices(Session):
-    def __init__(self, venue: Venue, session: int) -> None:
-        super().__init__(venue, session)
-        self.jumps: Counter[int] = Counter()
+    """One of three feeds, which all see the same jumps."""
 
     def work(self) -> None:
         book = random.choice(PERPETUALS)
         if not random.randrange(30):
-            self.jumps[book] = 0 if self.jumps[book] else random.choice([-440, 440])
-        MARKS[book] = round(MID + 200 * math.sin(time.time() / 3 + book)) + self.jumps[book] + random.randint(-5, 5)
+            JUMPS[book] = 0 if JUMPS[book] else random.choice([-440, 440])
+        MARKS[book] = round(MID + 200 * math.sin(time.time() / 3 + book)) + JUMPS[book] + random.randint(-5, 5)
         self.send({"is": "IndexPrice", "instrumentId": book, "price": MARKS[book], "observedAt": time.time_ns()})
 
 
@@ -209,7 +207,7 @@ async def main(venue: Venue) -> None:
     speculators, repeaters = [Speculator(venue, each) for each in SPECULATORS], Repeaters(venue)
     administrator.speculators = speculators
     paces: dict[Prices | Dealer | Taker | Speculator | Shopper | Administrator, float] = {
-        Prices(venue, market.PRICE_FEED): 20, Dealer(venue, market.DEALER): 25, administrator: 8, **dict.fromkeys(speculators, 4),
+        **{Prices(venue, each): 8 for each in market.PRICE_FEEDS}, Dealer(venue, market.DEALER): 25, administrator: 8, **dict.fromkeys(speculators, 4),
         **{Taker(venue, each): 1 for each in (FUND, *FIRMS)}, **{Shopper(venue, each): 2 for each in market.SHOPPERS}}
     sessions = [*paces, *repeaters.sessions, Session(venue, market.HOLDING_ACCOUNT)]
     Subscriber(venue, market.DEALER, market.BOOKS)

@@ -13,7 +13,7 @@ BOOKS = *PERPETUALS, SHOP
 INITIAL_BPS, MAINTENANCE_BPS, MULTIPLIER = 500, 250, 100
 # The fees on SHOP, in hundredths of a basis point.
 FEES = {"Maker": 125, "Taker": 450}
-PRICE_FEED, DEALER, FUND = 20_101, 20_102, 20_104
+PRICE_FEEDS, DEALER, FUND = (20_101, 20_103, 20_105), 20_102, 20_104
 FIRMS, SPECULATORS = (20_106, 20_108), range(20_110, 20_126, 2)
 REPEATERS, SUB_ACCOUNT = (20_140, 20_141), 20_142
 SHOPPERS, HOLDING_ACCOUNT = range(20_150, 20_158, 2), 20_160
@@ -27,10 +27,10 @@ def opening() -> list[Message]:
         credential = bytes(16) + hashlib.sha256(bytes(16) + PASSWORD.encode()).digest()
         return {"is": "OpenSession", "sessionId": number, "kind": kind, "accountId": account, "burst": 1, "credential": credential.decode("latin-1")}
 
-    requests = [*(session(number, "Operator") for _, number in OFFICES), session(PRICE_FEED, "PriceFeed")]
+    requests = [*(session(number, "Operator") for _, number in OFFICES), *(session(feed, "PriceFeed") for feed in PRICE_FEEDS)]
     listing = {"is": "ListInstrument", "baseAssetId": COIN, "priceDecimals": 2, "quantityDecimals": 2, "referencePrice": MID}
     perpetual = market.terms(market.PERPETUAL) | {"kind": "Perpetual", "quoteAssetId": MARGIN, "indexTimeoutMillis": 3000, "liquidationFeeBps": 50,
-                                                  "feeds": [PRICE_FEED], "quorum": 1, "allowFewerFeeds": "Yes"}
+                                                  "feeds": list(PRICE_FEEDS)}
     requests += [listing | perpetual | {"instrumentId": book, "symbol": f"LEVER{book}-PERP"} for book in PERPETUALS]
     requests.append(listing | market.terms(SHOP) | {"kind": "Spot", "quoteAssetId": CASH, "symbol": "SHOP", "makerFeeDiscount": 75, "takerFeeDiscount": 50})
     for account in DEALER, FUND, *FIRMS, *SPECULATORS, REPEATERS[0], *SHOPPERS, HOLDING_ACCOUNT:

@@ -14,7 +14,8 @@ MID, WALL, MOST_QUANTITY = 10_000, 10_500, 10**12
 SPOT, PERPETUAL, CALLED, TAGGED, NARROW = BOOKS = 501, 502, 503, 504, 505
 # The band of NARROW is less than its tick, so it has the least width.
 NARROW_TICK, LEAST_BAND_TICKS = 10, 4
-FOUNDER, OPERATOR, PRICE_FEED, SELLER, WEB_SESSION = 20, 20_000, 20_001, 20_002, 20_004
+FOUNDER, OPERATOR, SELLER, WEB_SESSION = 20, 20_000, 20_002, 20_004
+PRICE_FEEDS = 20_001, 20_003, 20_008
 ADMINISTRATOR, STAFF, CUSTOMERS_ADMINISTRATOR = 20_005, 20_006, 20_007
 # Two sessions in a row share an account, which has the even one's ID.
 TRADERS, MAKERS, BIDDERS, TAGGERS = range(20_010, 20_016), range(20_020, 20_024), range(20_030, 20_034), range(20_040, 20_042)
@@ -53,10 +54,10 @@ def opening() -> list[Message]:
 
     requests: list[Message] = [{"is": "ListAsset", "assetId": CASH, "decimals": 4, "symbol": "CASH"},
                                {"is": "ListAsset", "assetId": COIN, "decimals": 4, "symbol": "COIN"},
-                               session(OPERATOR, "Operator"), session(PRICE_FEED, "PriceFeed")]
+                               session(OPERATOR, "Operator"), *(session(feed, "PriceFeed") for feed in PRICE_FEEDS)]
     for book, symbol in zip(BOOKS, ["SPOT", "ANNEX-PERP", "CALLED", "TAGGED", "NARROW"]):
         listing = {"is": "ListInstrument", "kind": "Spot", "symbol": symbol, "baseAssetId": COIN, "quoteAssetId": CASH, "priceDecimals": 2,
-                   "quantityDecimals": 2, "referencePrice": MID, "feeds": [PRICE_FEED], "quorum": 1, "allowFewerFeeds": "Yes"} | terms(book)
+                   "quantityDecimals": 2, "referencePrice": MID, "feeds": list(PRICE_FEEDS)} | terms(book)
         requests.append(listing | ({"kind": "Perpetual", "quoteAssetId": MARGIN} if book == PERPETUAL else {}))
     sessions = [SELLER, WEB_SESSION, *TRADERS, *MAKERS, *BIDDERS, *TAGGERS, *WEB_ACCOUNTS, *FIX_SESSIONS, *EDGERS]
     for account in sorted(set(map(account_of, sessions))):

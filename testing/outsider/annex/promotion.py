@@ -6,6 +6,7 @@ from __future__ import annotations
 
 import csv
 import json
+import math
 import struct
 import sys
 from collections import Counter, defaultdict
@@ -17,7 +18,7 @@ from codec import Message, decode
 from market import FOUNDER
 from orders import QUOTE_REFS
 from record import Record
-from web_answers import HISTORY_LOST
+from web_answers import HISTORY_LOST, check_settled, check_streams_are_back
 
 DIRECTORY = Path(sys.argv[1])
 PROMOTED_AT, FORK = (json.loads((DIRECTORY / "promotion").read_text())[key] for key in ("at", "fork"))
@@ -184,6 +185,9 @@ def main() -> None:
     check_list(record, clients)
     check_web(record)
     check_web_is_told(record)
+    if record.options["web"] == "1":
+        check_settled(record, limit=math.inf)  # Nobody promises how soon an operator promotes.
+        check_streams_are_back(record)
     record.expect(record.counts["traders that had lost records"], "nothing-lost", "the run proves little")
     record.report("promotion")
 

@@ -20,7 +20,8 @@ class Record:
                 self.entries[entry["kind"]].append(entry)
         self.windows = [(kind, int(start), int(end), label.split(" [")[0])
                         for kind, start, end, label in (line.split(" ", 3) for line in (directory / "windows").read_text().splitlines())]
-        self.may_give_up_records = "named_feeds=1" in (directory / "options").read_text().split()
+        self.options = dict(line.split("=", 1) for line in (directory / "options").read_text().splitlines())
+        self.may_give_up_records = self.options.get("named_feeds") == "1"
         self.broken: dict[str, list[str]] = defaultdict(list)
         self.counts: Counter[str] = Counter()
 
@@ -40,7 +41,7 @@ class Record:
     def touches(self, prefix: str, since: int, until: int) -> bool:
         return any(kind.startswith(prefix) and start <= until and since <= end for kind, start, end, _ in self.windows)
 
-    def is_late(self, since: int, until: int, limit: int = LIMIT) -> bool:
+    def is_late(self, since: int, until: int, limit: float = LIMIT) -> bool:
         """The two seconds start again at the end of an outage. The warm-up is not timed."""
         if until - since <= limit or not self.where(since):
             return False

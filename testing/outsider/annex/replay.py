@@ -19,7 +19,11 @@ ENTRY = struct.Struct("<chiqq")
 OUTPUT = re.compile(r"    (to session|feed of instrument|to clearing session) (\d+) #(\d+)  (\w+)(.*)")
 REQUEST = re.compile(r"(\d+)  \S+  session (\d+)  \w+ clientOrderId=(\d+)")
 FIELD = re.compile(r" (\w+)=(\S*)")
-RESPONSES, FEED = "to session", "feed of instrument"
+RESPONSES, FEED, CLEARING = "to session", "feed of instrument", "to clearing session"
+# The firm, and then Kind.REPORT_TAGS. Only those that have a name here are held against the replay.
+REPORT = ("firm", "executionId", "side", "sequence", "orderId", "orderRef", "sessionId", "accountId", "instrumentId", "price", "quantity", "openQuantity",
+          "filledQuantity", "filledValue", "fee", "", "funding", "", "balance", "", "reportNumber")
+FIRMS = range(4, 9)  # As in record/Market.java.
 
 Place = tuple[str, int, int]  # A stream's kind, its session or book, and a number in it.
 Finding = tuple[str, str]
@@ -31,6 +35,7 @@ class Evidence:
     records: list[str]
     replayed: dict[Place, tuple[int, str, str]]  # The record that caused it, its name and its fields.
     disks: dict[str, list[str]]
+    fills: dict[tuple[int, int], Message]  # Of drop copy, by firm and report number.
 
 
 def read(directory: Path) -> Evidence:
@@ -43,12 +48,17 @@ def read(directory: Path) -> Evidence:
             records.append(line)
     of_the_core = {name for (kind, _, _), (_, name, _) in replayed.items() if kind == FEED}  # Front ends make the other views.
     heard: dict[Place, Message] = {}
+    fills = {}
     for kind, who, number, data in entries(directory):
-        if kind == b"S":
+        if kind == b"C":
+            report: Message = dict(zip(REPORT, struct.unpack_from(f"<{len(REPORT)}q", data)))
+            if report["executionId"]:
+                fills[report["firm"], report["reportNumber"]] = report | {"side": "Buy" if report["side"] == 1 else "Sell"}
+        elif kind == b"S":
             heard.setdefault((RESPONSES, who, number), decode(data))
         elif kind == b"F" and (message := decode(data))["is"] in of_the_core:
             heard.setdefault((FEED, message["instrumentId"], message["number"]), message)
-    return Evidence(heard, records, replayed, {path.stem: path.read_text().splitlines() for path in sorted(directory.glob("*.disk"))})
+    return Evidence(heard, records, replayed, {path.stem: path.read_text().splitlines() for path in sorted(directory.glob("*.disk"))}, fills)
 
 
 def entries(directory: Path) -> Iterator[tuple[bytes, int, int, bytes]]:
@@ -59,7 +69,7 @@ def entries(directory: Path) -> Iterator[tuple[bytes, int, int, bytes]]:
         while at + ENTRY.size <= len(tape):
             kind, length, who, _, number = ENTRY.unpack_from(tape, at)
             data, at = tape[at + ENTRY.size:at + ENTRY.size + length], at + ENTRY.size + length
-            if kind == b"S" or (kind == b"F" and data not in seen):
+            if kind == b"S" or (kind in b"FC" and data not in seen):
                 seen.add(data)
                 yield kind, who, number, data
 
@@ -105,6 +115,20 @@ def made_again(evidence: Evidence) -> Iterator[Finding]:
             yield "differs", f"{place} was {message}, and is replayed at {sequence} as {name}{fields}"
 
 
+def copied_again(evidence: Evidence) -> Iterator[Finding]:
+    """Each firm has every fill that the replay has for it up to the last outcome, and no other."""
+    last = max(outcomes(evidence).values(), default=0)
+    replayed = {(session, int(values["reportNumber"])): values | {"sequence": str(sequence)}
+                for (kind, session, _), (sequence, name, fields) in evidence.replayed.items()
+                if kind == CLEARING and name == "ClearingFill" and session in FIRMS and (values := dict(FIELD.findall(fields)))}
+    for place, fill in evidence.fills.items():
+        if any(str(value) != replayed.get(place, {}).get(field) for field, value in fill.items() if field not in ("", "firm")):
+            yield "drop-copy-differs", f"{place} was {fill}, and is replayed as {replayed.get(place)}"
+    for place in replayed.keys() - evidence.fills.keys():
+        if int(replayed[place]["sequence"]) <= last:
+            yield "drop-copy-differs", f"{place} never came, and is replayed as {replayed[place]}"
+
+
 def forgeries(real: Evidence) -> Iterator[tuple[str, Evidence]]:
     """The check that must fail, and the evidence for it."""
     last, names = max(outcomes(real).values()), list(real.disks)
@@ -116,16 +140,19 @@ def forgeries(real: Evidence) -> Iterator[tuple[str, Evidence]]:
     for name, field in ("OrderFilled", "fee"), ("BookTrade", "price"):
         place, message = next(each for each in real.heard.items() if each[1]["is"] == name)
         yield "differs", replace(real, heard={place: message | {field: message[field] + 1}})
+    (number, fill), *later = sorted(real.fills.items())
+    yield "drop-copy-differs", replace(real, fills=real.fills | {number: fill | {"fee": fill["fee"] + 1}})
+    yield "drop-copy-differs", replace(real, fills=dict(later))
 
 
 def findings(evidence: Evidence) -> Iterator[Finding]:
-    for check in made_again, sequenced_once, on_most_disks:
+    for check in made_again, copied_again, sequenced_once, on_most_disks:
         yield from check(evidence)
 
 
 def main(directory: Path) -> None:
     record, evidence = Record(directory), read(directory)
-    record.counts.update(records=len(evidence.records), messages=len(evidence.heard), disks=len(evidence.disks))
+    record.counts.update(records=len(evidence.records), messages=len(evidence.heard), disks=len(evidence.disks), fills=len(evidence.fills))
     for check, example in findings(evidence):
         record.expect(False, check, example)
     for wanted, forged in () if record.broken else forgeries(evidence):  # They are made of sound evidence.

@@ -5,6 +5,7 @@ They judge nothing. They open the market, say "done", and trade until their inpu
 from __future__ import annotations
 
 import asyncio
+import functools
 import itertools
 import math
 import os
@@ -162,6 +163,10 @@ class Tagged:
             self.seller.send(order(TAGGED, "Sell", MID - 100, 1 if next(self.sales) % 4 else market.MOST_QUANTITY, "ImmediateOrCancel"))
 
 
+def send_price(feed: Session) -> None:
+    feed.send({"is": "IndexPrice", "instrumentId": PERPETUAL, "price": mid(), "observedAt": time.time_ns()})
+
+
 async def keep(action: Callable[[], object], per_second: float, *sessions: Session) -> None:
     while True:
         await asyncio.sleep(random.expovariate(per_second))
@@ -186,18 +191,18 @@ async def main(venue: Venue) -> None:
     founder.hang_up()
     await asyncio.sleep(1)
 
-    tagged, operator, prices = Tagged(venue), Operator(venue, market.OPERATOR), Session(venue, market.PRICE_FEED)
+    tagged, operator, prices = Tagged(venue), Operator(venue, market.OPERATOR), [Session(venue, each) for each in market.PRICE_FEEDS]
     traders: list[Trader | Maker | Edger] = [*(Trader(venue, each) for each in market.TRADERS), *(Bidder(venue, each) for each in market.BIDDERS)]
     traders += [*(Maker(venue, each) for each in market.MAKERS), *(Edger(venue, each) for each in market.EDGERS)]
     office: list[Administrator | Staff | Relative] = [Administrator(venue, market.ADMINISTRATOR), Staff(venue, market.STAFF)]
     office += [Relative(venue, each) for each in market.FAMILY]
-    sessions = [*traders, *office, *tagged.buyers, tagged.seller, operator, prices]
+    sessions = [*traders, *office, *tagged.buyers, tagged.seller, operator, *prices]
     feed = Feed(venue, market.SELLER, market.BOOKS)
     await until(lambda: all(map(Session.is_settled, sessions)))
     actions = [*(keep(trader.trade, 20, trader) for trader in traders), keep(tagged.buy, 20, *tagged.buyers), keep(tagged.sell, 4), keep(operator.trade, 2),
                *(keep(clerk.work, 10, clerk) for clerk in office),
                *(keep(Asker(venue, session).ask, 2) for session in (market.TRADERS[0], market.MAKERS[0], market.TAGGERS[0])),
-               keep(lambda: prices.send({"is": "IndexPrice", "instrumentId": PERPETUAL, "price": mid(), "observedAt": time.time_ns()}), 10, prices)]
+               *(keep(functools.partial(send_price, each), 4, each) for each in prices)]
     tasks = [asyncio.create_task(action) for action in actions]
     print("done", flush=True)
     await asyncio.to_thread(sys.stdin.read)

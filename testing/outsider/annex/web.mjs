@@ -66,7 +66,7 @@ async function bySignedRequest(account, server, verb, fields) {
   };
   const first = await sendTo(server);
   if (!reads && isDefinite(first) && !random(5)) {
-    sleep(random(4000)).then(() => sendTo(random(2))).then((again) => record('replay', account.id, { verb, first: first.retCode, ...again }), () => {});
+    sleep(random(4000)).then(() => sendTo(random(2))).then((again) => record('replay', account.id, { verb, serial: Number(fields.orderLinkId?.split('-')[1]), first: first.retCode, ...again }), () => {});
   }
   return first;
 }

@@ -7,18 +7,42 @@ from collections.abc import Sequence
 from decimal import Decimal
 
 from codec import Message
+from market import SECOND, WEB_ACCOUNTS
 from once import Change, Once
 from record import Record
 
 DUPLICATE, UNKNOWN, TOO_MANY, HISTORY_LOST = 110_072, 170_007, 10_006, 10_016
+# A copy may be lost with its server or a front end, and its outcome is then unknown for 5 s.
+SETTLING, SERVERS = 10 * SECOND, 2
 ANSWERS_TO_A_REPLAY = 10_002, DUPLICATE, UNKNOWN, TOO_MANY, HISTORY_LOST
 CHANGES = {"create": "entered", "amend": "replaced", "cancel": "cancelled"}
 RETRIED_BY_CCXT_USERS = ("RequestTimeout", "NetworkError", "ExchangeNotAvailable", "RateLimitExceeded", "InvalidNonce")
 
 
-def repeats_a_rejection(replay: Message) -> bool:
-    """Every copy of an order that was rejected gets that rejection."""
-    return bool(replay["verb"] == "create" and replay.get("first") and replay.get("retCode") == replay["first"])
+def is_definite(answer: Message) -> bool:
+    code = answer.get("retCode", UNKNOWN)
+    return bool(code == 0 or 110_000 < code != UNKNOWN)
+
+
+def check_settled(record: Record, limit: float = SETTLING) -> None:
+    """A client sends each request until it has a definite answer. A prompt 503 is neither late nor wrong, but it cannot be all that there is."""
+    copies: dict[tuple[str, int], list[Message]] = defaultdict(list)
+    for entry in record.entries["answer"]:
+        if entry["message"]["verb"] in CHANGES:
+            copies[entry["message"]["verb"], entry["message"]["serial"]].append(entry)
+    for request, entries in copies.items():
+        sent, settled = min(entry["message"]["sent"] for entry in entries), [entry["at"] for entry in entries if is_definite(entry["message"])]
+        record.expect(settled, "web-unanswered", request, record.where(sent), "had", len(entries), "answers, such as", entries[-1])
+        if settled and record.is_late(sent, min(settled), limit):
+            record.expect(False, "web-unsettled", request, "for", (min(settled) - sent) // 10**6, "ms,", record.where(sent), entries[0])
+
+
+def check_streams_are_back(record: Record) -> None:
+    """Every fault has been mended when the clients leave, so each account has its private stream at both servers."""
+    last = {(entry["who"], entry["number"]): entry["message"] for entry in record.entries["stream"]}
+    for account in WEB_ACCOUNTS:
+        count = sum(who == account and "closed" not in message for (who, _), message in last.items())
+        record.expect(count == SERVERS, "stream-lost", "account", account, "ended with", count, "private streams")
 
 
 def integer(decimal: str) -> int:
@@ -57,7 +81,7 @@ class WebAnswers:
             self.record.expect(entry["message"].get("retCode") != HISTORY_LOST or self.record.may_give_up_records, "loss-invented", entry)
         for entry in self.record.entries["replay"]:
             self.record.counts["web replays"] += 1
-            did_nothing = entry["message"].get("retCode", UNKNOWN) in ANSWERS_TO_A_REPLAY or repeats_a_rejection(entry["message"])
+            did_nothing = entry["message"].get("retCode", UNKNOWN) in ANSWERS_TO_A_REPLAY or self.repeats_a_rejection(entry["message"])
             self.record.expect(did_nothing, "replay-acted", self.record.where(entry["at"]), entry)
         connections: dict[int, list[Message]] = defaultdict(list)
         for entry in self.record.entries["stream"]:
@@ -65,6 +89,16 @@ class WebAnswers:
         for entries in connections.values():
             if entries[0]["message"].get("op") == "subscribe":
                 self.check_stream(entries)
+        if self.record.options.get("web") == "1":
+            self.record.expect(self.record.counts["web create 0"], "never-tried", "an order by the web API")
+            check_settled(self.record)
+            check_streams_are_back(self.record)
+
+    def repeats_a_rejection(self, replay: Message) -> bool:
+        """Every copy of an order that was rejected gets that rejection, and the feed must show that none was carried out."""
+        is_repeat = replay["verb"] == "create" and replay["first"] and replay.get("retCode") == replay["first"]
+        self.record.counts["web replays of a rejection"] += bool(is_repeat)
+        return bool(is_repeat) and replay["serial"] not in self.once.lives
 
     def on_outcome(self, answer: Message) -> None:
         serial, code, creates = answer["serial"], answer.get("retCode", UNKNOWN), answer["verb"] == "create"
@@ -78,7 +112,8 @@ class WebAnswers:
             self.once.note(serial, "unknown" if creates else "refused", answer)
         else:
             self.once.note(serial, "refused", answer)
-            if 110_000 < code != UNKNOWN and life and life[0].message["at"] < answer["sent"]:
+            self.record.expect(not (creates and is_definite(answer) and life), "rejected-executed", answer, life)
+            if is_definite(answer) and life and life[0].message["at"] < answer["sent"]:
                 had_ended = life[-1].ends_it() and life[-1].message["time"] < answer["at"]
                 self.record.expect(had_ended and not creates, "false-rejection", answer, life)
 

@@ -50,10 +50,10 @@ class Attacker:
         self.trial, self.number, self.session = trial, number, FIRST_HOSTILE + number
         self.tls = trial.options.tls and ssl.create_default_context(cafile=trial.work / "keys/authorities/nodes.pem")
 
-    def dial(self, port, secure=True):
+    def dial(self, port, secure=True, node=None, source=None):
         role, offset = port
-        node = random.choice(self.trial.cluster.having(role))
-        plain = socket.create_connection((node.host.address, node.port + offset), 2, (f"10.78.9.{1 + self.number}", 0))
+        node = node or random.choice(self.trial.cluster.having(role))
+        plain = socket.create_connection((node.host.address, node.port + offset), 2, (source or f"10.78.9.{1 + self.number}", 0))
         return self.tls.wrap_socket(plain, server_hostname=node.host.address) if self.tls and secure else plain
 
     def enter(self, port):
@@ -135,11 +135,21 @@ def idle_sockets_held(trial, cluster, network):
 
 @act("hostile")
 def passwords_guessed(trial, cluster, network):
+    guess_passwords(trial, lambda: None)
+
+
+@act("hostile-2")
+def passwords_guessed_from_many_addresses(trial, cluster, network):
+    """No limit for an address is of any use against 32,000 of them."""
+    guess_passwords(trial, lambda: f"10.78.{random.randrange(128, 256)}.{random.randrange(1, 255)}")
+
+
+def guess_passwords(trial, source):
     """The victims are sessions that are trading, and the operator. None may lose its connection."""
     held = []
 
     def behave(attacker):
-        held.append(wire := attacker.dial(random.choice([ORDERS, ORDERS, FEEDS, QUERIES])))
+        held.append(wire := attacker.dial(random.choice([ORDERS, ORDERS, FEEDS, QUERIES]), source=source()))
         wire.sendall(login(random.choice([2, FIRST_TRADER + random.randrange(40)]), "guess"))
         if len(held) > 1000:
             held.pop(0).close()
@@ -227,8 +237,8 @@ def bid(trial, order, time_in_force, deadline=0):
     return request(1, "qqhBBBBBqqq", order, deadline, side_book(trial), 1, 1, time_in_force, 0, 0, LOWEST_BID, 1, 0)
 
 
-def fix_logon(session, password):
-    body = f"35=A|49={session}|56=MERIDIAN|34=1|52={time.strftime('%Y%m%d-%H:%M:%S', time.gmtime())}|98=0|108=30|553={session}|554={password}|"
+def fix_logon(session, password, target="MERIDIAN", more=""):
+    body = f"35=A|49={session}|56={target}|34=1|52={time.strftime('%Y%m%d-%H:%M:%S', time.gmtime())}|98=0|108=30|{more}553={session}|554={password}|"
     message = f"8=FIX.4.4|9={len(body)}|{body}".replace("|", "\x01").encode()
     return message + b"10=%03d\x01" % (sum(message) % 256)
 
