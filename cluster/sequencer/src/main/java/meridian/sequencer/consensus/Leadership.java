@@ -7,12 +7,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import meridian.platform.Node;
 import meridian.platform.NodeConfig;
+import meridian.protocol.sbe.DiskLevel;
 import meridian.sequencer.intake.ReplicatedLog;
 import meridian.sequencer.intake.VenueClock;
 import meridian.sequencer.numbering.TimelineStart;
@@ -61,6 +63,7 @@ public final class Leadership implements ReplicatedLog {
 
     private long appendedIndex = REFUSED;
     private volatile long appendedTerm = NOT_LEADING;
+    private volatile Report ownReport;
     private long reviewedTerm;
     private long flushedIndex;
     private int slowDiskScore;
@@ -93,7 +96,8 @@ public final class Leadership implements ReplicatedLog {
         this.links = links;
         this.cut = cut;
         members = new MemberChanges(node, raft, this);
-        site = new VenueSite(node.cluster(), node.config());
+        LastVenue lastVenue = new LastVenue(node);
+        site = new VenueSite(node.cluster(), node.config(), lastVenue.recall(), lastVenue::remember);
         enrolment = new Enrolment(node, members);
         steppedAsideNanos = node.clock().nanoTime() - STEP_ASIDE_PAUSE_NANOS;
     }
@@ -156,6 +160,10 @@ public final class Leadership implements ReplicatedLog {
     public NodeConfig handOver(Optional<NodeConfig> chosen) throws IOException {
         RaftServer server = requireLeading();
         Report successor = successor(server, chosen);
+        Optional<String> objection = disks().whyWorseUnder(successor);
+        if (objection.isPresent()) {
+            throw new IOException(objection.get());
+        }
         try {
             server.handOver(successor.id()).get(LONGEST_HANDOVER_SECONDS, TimeUnit.SECONDS);
             return node.cluster().node(successor.id()).orElseThrow();
@@ -185,6 +193,16 @@ public final class Leadership implements ReplicatedLog {
         return members;
     }
 
+    /** Once for each survey. */
+    void onOwnReport(Report own) {
+        ownReport = own;
+    }
+
+    /** For a leader, which has been surveyed before it could stand. */
+    DiskOutlook disks() {
+        return new DiskOutlook(node.cluster(), ownReport, inTouch());
+    }
+
     boolean isAwayFromVenue() {
         return site.isAway();
     }
@@ -194,6 +212,10 @@ public final class Leadership implements ReplicatedLog {
         site.review(own, inTouch(), server.wasHandedTheLeadOf(own.term()), nowNanos)
                 .flatMap(wanted -> site.at(wanted, successors(server)).stream()
                         .filter(peer -> server.isCloseBehind(peer.last()))
+                        // A venue that stands still keeps its orders, and one with full disks does not.
+                        .filter(peer -> site.isAway()
+                                || peer.relaysDisks() != DiskLevel.Full
+                                || own.relaysDisks() == DiskLevel.Full)
                         .max(FITNESS))
                 .ifPresent(successor -> passOn(server, successor));
         if (leadingTerm() != NOT_LEADING) {
@@ -217,6 +239,11 @@ public final class Leadership implements ReplicatedLog {
             reviewedTerm = server.term();
             slowDiskScore = 0;
             lacksLeaseAlone = false;
+        }
+        OptionalLong laterTerm = laterTermOfOneThatWaits(server);
+        if (laterTerm.isPresent()) {
+            server.standAfter(laterTerm.getAsLong());
+            return;
         }
         int majority = server.membership().voters().size() / 2 + 1;
         boolean holdingUp = server.flushedIndex() == flushedIndex && server.followersAheadOfDisk() >= majority;
@@ -257,6 +284,22 @@ public final class Leadership implements ReplicatedLog {
                             Comparator.comparingLong(Report::reach).thenComparing(FITNESS));
             stepAside(reason.get(), server, successor);
         }
+    }
+
+    /**
+     * A sequencer that stood just as it was cut off, and has since rebooted, can be vouched for only by a leader of at least its own term.
+     * Until then it answers no append, so only its report shows that term.
+     */
+    private OptionalLong laterTermOfOneThatWaits(RaftServer server) {
+        long term = server.term();
+        return inTouch().stream()
+                .filter(peer -> !peer.is(Flag.SURVEYED)
+                        && peer.term() > term
+                        && !server.last().isBefore(peer.last()))
+                .filter(peer -> server.membership().contains(peer.id()))
+                .mapToLong(Report::term)
+                .filter(later -> later / Node.TERMS_PER_PROMOTION == term / Node.TERMS_PER_PROMOTION)
+                .max();
     }
 
     private void reviewLease(List<Report> leased, long nowNanos) {

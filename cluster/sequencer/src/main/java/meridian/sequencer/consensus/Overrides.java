@@ -158,6 +158,23 @@ public final class Overrides {
                 .map(finding -> finding.end().state().sequence());
     }
 
+    /** The silent members without which the step that {@link #evidence} calls for would be refused. */
+    public List<String> silentVotersNeeded() {
+        RaftServer server = raft.server();
+        Optional<RelayCheck.Finding> finding = relays.findingFor(raft.last());
+        if (server == null || finding.isEmpty()) {
+            return List.of();
+        }
+        Report own = ownReport.apply(server);
+        List<Report> present = with(own, survey.reportsSince(node.clock().nanoTime() - Consensus.FRESH_NANOS));
+        boolean couldElect =
+                own.membership().isMajority(present.stream().map(Report::id).toList());
+        List<Integer> needed = finding.get().relay().isPresent() || !couldElect
+                ? RejoinGuard.silentMembers(present)
+                : RejoinGuard.silentWhoMayHoldMore(with(own, heardSinceOpening.get()));
+        return needed.stream().map(this::nameOf).toList();
+    }
+
     public Evidence evidence() {
         return relays.findingFor(raft.last())
                 .map(finding -> new Evidence(
@@ -195,6 +212,11 @@ public final class Overrides {
                 throw new IOException("its log has changed meanwhile");
             }
             relays.lost().add(lostRelays, rebuilt.state().timelines());
+            // The logs have lost records, so only relays that hold all they ever passed on can show that these are all
+            // of them.
+            if (finding.anyForgetful() || !lostRelays.isEmpty()) {
+                continuity.onOverride();
+            }
             puttingBack = rebuilt;
             applier.carryOnFrom(rebuilt);
         }
