@@ -9,11 +9,12 @@ from dataclasses import dataclass
 from attached import SIGNS, Attached
 from codec import Message
 from customers_market import FUND, INITIAL_BPS, MAINTENANCE_BPS, MULTIPLIER, PERPETUALS, SPECULATORS
-from market import MARGIN
+from market import MARGIN, MID
 from record import Record
 from streams import Streams
 
 CROSS_POOL = 0
+HIGHEST_PRICE = MID + 700  # As customers.py swings and jumps.
 REASONS_OF_A_CHOICE = "", "InvalidLeverage", "PositionOpen", "StaleIndex", "InsufficientMargin"
 
 
@@ -119,6 +120,13 @@ class Positions:
         resting = sum(order.open for order in self.orders.on(account, book) if order.side == side and not order.trigger)
         return resting + max(0, SIGNS[side] * self.orders.sizes[account, book])
 
+    def most_unreserved(self, account: int, book: int) -> int:
+        """Both margins of an isolated pool count what its reserve lacks of the maintenance margin of its opening orders. No answer shows that reserve."""
+        size = self.orders.sizes[account, book]
+        opening = max(sum(order.open for order in self.orders.on(account, book) if order.side == side and not order.is_stop) - max(0, -sign * size)
+                      for side, sign in SIGNS.items())
+        return opening * HIGHEST_PRICE * MULTIPLIER * MAINTENANCE_BPS // 10_000
+
     def on_takeover(self, account: int, fill: Message) -> None:
         book, mark = fill["instrumentId"], self.orders.marks[fill["instrumentId"]]
         self.counts[f"takeovers by {'the fund' if account == FUND else 'a firm'}"] += 1
@@ -138,6 +146,8 @@ class Positions:
             rate = max(INITIAL_BPS, choice.leverage and -(-10**6 // choice.leverage))
             initial, maintenance = due.get(pool, (0, 0))
             due[pool] = initial - (-value * rate // 10_000), maintenance - (-value * MAINTENANCE_BPS // 10_000)
+            if pool in told and 0 < (unreserved := told[pool]["maintenanceMargin"] - due[pool][1]) <= self.most_unreserved(account, book):
+                due[pool] = due[pool][0] + unreserved, due[pool][1] + unreserved
         figures = {pool: (each["initialMargin"], each["maintenanceMargin"]) for pool, each in (told | {CROSS_POOL: reports[0]}).items()}
         self.expect(figures == due, "wrong-margin", answer, "but due:", due)
 
