@@ -19,7 +19,6 @@ import meridian.protocol.sbe.WithdrawEncoder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The fee balance begins with $5,000, and Alice with nothing. */
 class BackOfficeTransfersTest {
@@ -149,6 +148,21 @@ class BackOfficeTransfersTest {
     }
 
     @Test
+    void anApprovalWaitsForWhatTheVenueHasPaidInABust() {
+        Trader bob = exchange.trader(SPOT, 1_000);
+        bob.buysFrom(alice, 10, 100);
+        hold(alice.account(), 1_000, "w1");
+        send.bust(1, bob, alice, 10, 100);
+        assertThat(fees()).isEqualTo(FEES - 1_000);
+
+        withdraw(HOLDING, 1_000, end("w1"));
+        exchange.expectOperator("rejected: LossUnpaid 0");
+        deposit(alice.account(), 1_000, end("w1"));
+
+        assertThat(fees()).isEqualTo(FEES);
+    }
+
+    @Test
     void evenIfItWasHeldFromASubAccount() {
         send.openSubAccount(701, alice.account());
         deposit(701, 300, "wire-0");
@@ -163,7 +177,6 @@ class BackOfficeTransfersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "RV4: a bust leaves no debt", withExceptions = AssertionError.class)
     void orHasHiddenATradesProceedsFromItsBust() {
         Trader bob = exchange.trader(SPOT, 1_000);
         alice.sells(1).at(100);

@@ -19,6 +19,7 @@ import meridian.protocol.sbe.MarginMode;
 import meridian.protocol.sbe.MassQuoteEncoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.SelfTradeRule;
+import meridian.protocol.sbe.TimeInForce;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -149,6 +150,18 @@ class StopLossTest {
     }
 
     @Test
+    void orToLetAStopLimitRest() {
+        Trader alice = longWith(1_000, 50);
+        alice.sells(50).reduceOnly().stop(89).at(88);
+        alice.buys(50).at(60);
+
+        send.index(PERPETUAL, 88);
+
+        alice.hears("cancelled #3: 50 ReduceOnly", "triggered #2: 50 at 88, refusal 0");
+        exchange.expectAsks(PERPETUAL, level(50, 88));
+    }
+
+    @Test
     void itStaysIfNoPriceCouldBeAffordedWithoutIt() {
         Trader alice = longWithAFarBid();
         maker.buys(50).at(75);
@@ -245,6 +258,18 @@ class StopLossTest {
         alice.sells(50).at(120);
 
         exchange.expectAsks(PERPETUAL, level(50, 95), level(50, 120));
+    }
+
+    @Test
+    void norDoesAnOrderThatMeetsNothing() {
+        Trader alice = longWith(100_000, 100);
+        alice.sells(100).reduceOnly().stop(96).at(95);
+        send.index(PERPETUAL, 94);
+
+        alice.sells(100).with(TimeInForce.ImmediateOrCancel).at(110);
+        alice.sells(100).reduceOnly().atMarket();
+
+        exchange.expectAsks(PERPETUAL, level(100, 95));
     }
 
     @Test
