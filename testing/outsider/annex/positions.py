@@ -40,6 +40,7 @@ class Positions:
         self.choices: dict[tuple[int, int], Choice] = defaultdict(Choice)
         self.pools: dict[int, Pools] = defaultdict(Pools)
         self.backstop: Counter[int] = Counter()
+        self.filled_since_a_top_up: set[tuple[int, int]] = set()
 
     def check(self) -> None:
         answers = [entry["message"] | {"who": entry["who"]} for entry in self.record.entries["account"]]
@@ -76,6 +77,7 @@ class Positions:
             self.on_plain_order(account, request, reason)
         elif kind == "OrderFilled" and response["instrumentId"] in PERPETUALS:
             self.book(account, response["instrumentId"], response["proceeds"] - response["funding"] - response["fee"])
+            self.filled_since_a_top_up.add((account, response["instrumentId"]))
             if response["liquidity"] == "Takeover" and (account, self.pool_of(account, response["instrumentId"])) not in liquidated:
                 self.on_takeover(account, response)
         elif kind == "Liquidated":
@@ -115,13 +117,18 @@ class Positions:
             self.expect(bool(reason) == is_beyond, "wrong-position-limit", request, reason, self.choices[account, book], self.orders.sizes[account, book])
         if not reason and not is_closing and self.pool_of(account, book):
             self.pools[account].least_cross = None
+            self.filled_since_a_top_up.discard((account, book))
 
     def reach(self, account: int, book: int, side: str) -> int:
         resting = sum(order.open for order in self.orders.on(account, book) if order.side == side and not order.trigger)
         return resting + max(0, SIGNS[side] * self.orders.sizes[account, book])
 
     def most_unreserved(self, account: int, book: int) -> int:
-        """Both margins of an isolated pool count what its reserve lacks of the maintenance margin of its opening orders. No answer shows that reserve."""
+        """Both margins of an isolated pool count what its reserve lacks of the maintenance margin of its opening orders.
+
+        No answer shows that reserve. Each opening order fills it, and here only a fill can lower it."""
+        if (account, book) not in self.filled_since_a_top_up:
+            return 0
         size = self.orders.sizes[account, book]
         opening = max(sum(order.open for order in self.orders.on(account, book) if order.side == side and not order.is_stop) - max(0, -sign * size)
                       for side, sign in SIGNS.items())
@@ -147,6 +154,7 @@ class Positions:
             initial, maintenance = due.get(pool, (0, 0))
             due[pool] = initial - (-value * rate // 10_000), maintenance - (-value * MAINTENANCE_BPS // 10_000)
             if pool in told and 0 < (unreserved := told[pool]["maintenanceMargin"] - due[pool][1]) <= self.most_unreserved(account, book):
+                self.counts["answers with orders that lack their reserve"] += 1
                 due[pool] = due[pool][0] + unreserved, due[pool][1] + unreserved
         figures = {pool: (each["initialMargin"], each["maintenanceMargin"]) for pool, each in (told | {CROSS_POOL: reports[0]}).items()}
         self.expect(figures == due, "wrong-margin", answer, "but due:", due)

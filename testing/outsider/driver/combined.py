@@ -1,4 +1,6 @@
-"""Fixed combinations of faults, so that every audit meets the same ones. Each leaves a majority of sequencers and of witnesses."""
+"""Fixed combinations of faults, so that every audit meets the same ones. Each but the last leaves a majority of sequencers and of witnesses.
+
+A replica needs its own machine's relays. So where those fail, the risk replica that fails is that machine's too, and the other can answer queries."""
 # mypy: allow-untyped-decorators
 
 from typing import Any
@@ -15,7 +17,7 @@ def corrupt(trial: Any, node: Any, fault: str) -> None:
 @act("combined")
 def several_killed_and_paused(trial: Any, cluster: Any, network: Any) -> None:
     leader = cluster.leader()
-    cluster.pause(cluster("feeds-b", "risk-a"))
+    cluster.pause(cluster("feeds-b", "risk-b"))
     cluster.kill([leader, *cluster("orders-a", "matching-b", "relay-b")])
     trial.hold()
 
@@ -24,7 +26,7 @@ def several_killed_and_paused(trial: Any, cluster: Any, network: Any) -> None:
 def several_paused_as_a_witness_is_corrupted(trial: Any, cluster: Any, network: Any) -> None:
     leader = cluster.leader()
     corrupt(trial, cluster.nodes["matching-a"], "corrupt?seed=1")
-    network.part(cut_off := cluster("relay-a", "feeds-c", "risk-b"), others(cluster, cut_off))
+    network.part(cut_off := cluster("relay-a", "feeds-c", "risk-a"), others(cluster, cut_off))
     cluster.pause([leader, *cluster("orders-b")])
     trial.hold()
 
@@ -35,7 +37,7 @@ def several_cut_off_as_a_witness_switches_late(trial: Any, cluster: Any, network
     corrupt(trial, cluster.nodes["matching-b"], "switch_offset?by=1")
     trial.hold(0.5)
     cluster.pause(cluster("relay-b"))
-    network.part(cut_off := [leader, cluster("orders")[-1], *cluster("feeds-b", "risk-a")], others(cluster, cut_off))
+    network.part(cut_off := [leader, cluster("orders")[-1], *cluster("feeds-b", "risk-b")], others(cluster, cut_off))
     trial.hold()
 
 
@@ -59,7 +61,7 @@ def several_corrupted_as_a_clock_is_wrong(trial: Any, cluster: Any, network: Any
 
 @act("combined")
 def several_given_old_disks(trial: Any, cluster: Any, network: Any) -> None:
-    cluster.pause(nodes := [stale := cluster.followers()[0], *cluster("relay-a", "risk-b")])
+    cluster.pause(nodes := [stale := cluster.followers()[0], *cluster("relay-a", "risk-a")])
     for node in nodes:
         node.copy_disk()
     cluster.mend()
