@@ -32,7 +32,8 @@ def opening() -> list[Message]:
     perpetual = market.terms(market.PERPETUAL) | {"kind": "Perpetual", "quoteAssetId": MARGIN, "indexTimeoutMillis": 3000, "liquidationFeeBps": 50,
                                                   "feeds": list(PRICE_FEEDS)}
     requests += [listing | perpetual | {"instrumentId": book, "symbol": f"LEVER{book}-PERP"} for book in PERPETUALS]
-    requests.append(listing | market.terms(SHOP) | {"kind": "Spot", "quoteAssetId": CASH, "symbol": "SHOP", "makerFeeDiscount": 75, "takerFeeDiscount": 50})
+    requests.append(listing | market.terms(SHOP) | {"kind": "Spot", "quoteAssetId": CASH, "symbol": "SHOP", "feeds": list(PRICE_FEEDS),
+                                                    "makerFeeDiscount": 75, "takerFeeDiscount": 50})
     for account in DEALER, FUND, *FIRMS, *SPECULATORS, REPEATERS[0], *SHOPPERS, HOLDING_ACCOUNT:
         requests += [{"is": "OpenAccount", "accountId": account, "maxOpenOrders": 10_000}, session(account, "Trader", account)]
     requests += [session(REPEATERS[1], "Trader", REPEATERS[0]), {"is": "OpenSubAccount", "accountId": SUB_ACCOUNT, "parentId": REPEATERS[0]},
