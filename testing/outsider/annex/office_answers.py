@@ -106,7 +106,7 @@ class OfficeAnswers:
             self.expect(done == [("held", (HOLDING_ACCOUNT, amount)), *ending.items()], "wrong-decision", name, taken, "and then", done, "but due:", ending)
 
     def check_approval(self, hold: Message, answers: list[Message], paid: list[Message]) -> None:
-        """It is refused, for good, exactly if a reversal since the hold has left a loss that is still unpaid."""
+        """It is refused, for good, exactly if a reversal or a bust since the hold has left a loss that is still unpaid."""
         losses, refusals = self.debts[hold["who"]].since(hold["sequence"]), [answer for answer in answers if answer["status"] == 422]
         self.expect(not (paid and refusals), "refused-executed", paid, refusals)
         self.expect(not any(loss.sequence < each["sequence"] < loss.repaid_in for loss in losses for each in paid), "paid-despite-a-loss", paid, losses)
