@@ -18,4 +18,4 @@ It is the first timeline that begins in the middle of a term. Batches that were 
 
 ## What remains
 
-Orders that are confirmed before the proof comes stand, on top of the old history. A replica that has restarted knows only its newest snapshot. A sighting counts for nothing once the stream no longer goes back to the cold start.
+Orders that are confirmed before the proof comes stand, on top of the old history. A replica that has restarted knows only its newest snapshot. A sighting from a timeline that the history never knew counts for nothing if any loss has been admitted within the retention period ([CF3](bugs/CF3-an-admitted-loss-was-declared-again.md)). So does any sighting once the stream no longer goes back to the cold start.

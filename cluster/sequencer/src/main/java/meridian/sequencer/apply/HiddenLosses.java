@@ -3,10 +3,11 @@ package meridian.sequencer.apply;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongFunction;
 import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.TimelineCause;
@@ -23,6 +24,9 @@ import meridian.stream.block.Timelines.Timeline;
  * better may speak only after the election. Any thread may add a sighting, and the consensus thread of a leader asks.
  */
 public final class HiddenLosses {
+    private static final Set<TimelineCause> ADMISSIONS =
+            Set.of(TimelineCause.Restored, TimelineCause.RecordsGivenUp, TimelineCause.Promoted);
+
     private final LongFunction<Optional<Block>> blocks;
     private final Executor background;
 
@@ -74,7 +78,7 @@ public final class HiddenLosses {
 
     private Optional<Sighting> firstHidden(List<Map.Entry<Integer, HistoryEnd>> foreign, Timelines history) {
         for (Map.Entry<Integer, HistoryEnd> seen : foreign) {
-            if (timelinesSince(seen.getValue(), history).stream().allMatch(this::beganWithAColdStart)) {
+            if (isHidden(seen.getValue(), history)) {
                 return Optional.of(new Sighting(seen.getKey(), seen.getValue().sequence()));
             }
             admitted.put(seen.getKey(), seen.getValue());
@@ -82,28 +86,32 @@ public final class HiddenLosses {
         return Optional.empty();
     }
 
-    /** Nobody can say where a timeline that the history never knew has parted from it, except that it was not later than the record. */
-    private static List<Timeline> timelinesSince(HistoryEnd seen, Timelines history) {
+    /**
+     * A timeline that the history never knew may have parted from it anywhere up to the record, so any loss that has been admitted may be
+     * that one.
+     */
+    private boolean isHidden(HistoryEnd seen, Timelines history) {
         List<Long> ids = history.all().stream().map(Timeline::id).toList();
-        int first = ids.contains(seen.timelineId())
-                ? ids.indexOf(seen.timelineId()) + 1
-                : ids.indexOf(history.idAt(seen.sequence()));
-        return history.all().subList(Math.max(0, Math.min(first, ids.size() - 1)), ids.size());
+        List<TimelineCause> causes = history.all().stream().map(this::causeOf).toList();
+        boolean isKnown = ids.contains(seen.timelineId());
+        int first = isKnown ? ids.indexOf(seen.timelineId()) + 1 : ids.indexOf(history.idAt(seen.sequence()));
+        return causes.subList(Math.max(0, Math.min(first, ids.size() - 1)), ids.size()).stream()
+                        .allMatch(TimelineCause.ColdStart::equals)
+                && (isKnown || causes.stream().noneMatch(ADMISSIONS::contains));
     }
 
-    /** False too if the stream no longer goes back so far. */
-    private boolean beganWithAColdStart(Timeline timeline) {
-        AtomicBoolean isCold = new AtomicBoolean();
+    /** {@code NULL_VAL} if the stream no longer goes back so far. */
+    private TimelineCause causeOf(Timeline timeline) {
+        AtomicReference<TimelineCause> cause = new AtomicReference<>(TimelineCause.NULL_VAL);
         blocks.apply(timeline.firstSequence())
                 .ifPresent(block -> new RecordCursor()
                         .open(block, timeline.firstSequence())
                         .deliver(
                                 (sequence, timeNanos, kind, writerId, payload, offset, length) ->
-                                        isCold.set(new TimelineStartedDecoder()
-                                                        .wrapAndApplyHeader(payload, offset, new MessageHeaderDecoder())
-                                                        .causeRaw()
-                                                == TimelineCause.ColdStart.value()),
+                                        cause.set(new TimelineStartedDecoder()
+                                                .wrapAndApplyHeader(payload, offset, new MessageHeaderDecoder())
+                                                .cause()),
                                 1));
-        return isCold.get();
+        return cause.get();
     }
 }

@@ -54,20 +54,21 @@ public final class Forks {
                 own.currentId() < 0 && own.beginsAfter(roll.history().sequence() - 1);
         return Stream.concat(otherSite.stream(), peers.stream().filter(Peer::hasAnotherHistory))
                 .map(Peer::history)
-                .filter(theirs -> theirs.timelines().promotions()
-                        > own.promotions() - (mayHaveLost && theirs.forksFrom(roll.history()) ? 1 : 0))
+                .filter(theirs -> theirs.timelines().supersedes(own)
+                        || (mayHaveLost
+                                && theirs.forksFrom(roll.history())
+                                && theirs.timelines().promotions() == own.promotions()))
                 .filter(theirs -> !own.isEmpty() && isDecided(theirs))
                 .map(HistoryEnd::timelines)
                 .findFirst()
                 .or(() -> Optional.of(committedAtOtherSite)
-                        .filter(theirs -> theirs.promotions() > own.promotions())
-                        .filter(theirs -> !own.isEmpty()
-                                && theirs.promotions() > newest().timelines().promotions()));
+                        .filter(theirs -> theirs.supersedes(own))
+                        .filter(theirs -> !own.isEmpty() && theirs.supersedes(newest().timelines())));
     }
 
     /** A relay knows only of promotions that have begun. For the consensus thread only. */
     public void onOtherSitesRelay(HistoryEnd end) {
-        if (end.timelines().promotions() > committedAtOtherSite.promotions()) {
+        if (end.timelines().supersedes(committedAtOtherSite)) {
             committedAtOtherSite = end.timelines();
         }
     }

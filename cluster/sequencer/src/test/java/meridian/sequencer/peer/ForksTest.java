@@ -58,6 +58,24 @@ class ForksTest {
         }
     }
 
+    @Test
+    void ofTwoSitesThatWereEachPromotedTheEarlierGivesWay(@TempDir Path directory) {
+        HistoryEnd earlier = new HistoryEnd(OLD.then(-2, 101, 50), 900);
+        HistoryEnd later = new HistoryEnd(OLD.then(-3, 101, 60), 200);
+        try (LiveNode node = LiveNode.embedded(
+                new ClusterLayout(directory).nodes(NodeRole.SEQUENCER, 3).build(), "sequencer-1")) {
+            Roll roll = new Roll(node, Lives.NO_LIFE);
+            roll.historyIs(() -> own);
+
+            own = earlier;
+            assertThat(new Forks(roll, List.of(), List.of(List.of(greetedBy(4, later, roll)))).successor())
+                    .contains(later.timelines());
+            own = later;
+            assertThat(new Forks(roll, List.of(), List.of(List.of(greetedBy(4, earlier, roll)))).successor())
+                    .isEmpty();
+        }
+    }
+
     private static Peer greetedBy(int id, HistoryEnd history, Roll roll) {
         Lives lives = Lives.UNKNOWN.with(id, 1);
         ByteBuffer body =

@@ -70,6 +70,29 @@ public record Timelines(List<Timeline> all) {
         return count;
     }
 
+    /**
+     * Whether this history has replaced the other: it has had more promotions, or as many, of which the last began later. Two sites that
+     * cannot reach each other may each be promoted, and the operator's later word stands. Allocates nothing.
+     */
+    public boolean supersedes(Timelines other) {
+        if (promotions() != other.promotions()) {
+            return promotions() > other.promotions();
+        }
+        Timeline own = lastPromotion();
+        Timeline theirs = other.lastPromotion();
+        return own != null && own.id() != theirs.id() && own.timeNanos() > theirs.timeNanos();
+    }
+
+    /** Null if there has been none. */
+    private Timeline lastPromotion() {
+        for (int i = all.size() - 1; i >= 0; i--) {
+            if (all.get(i).id() < 0) {
+                return all.get(i);
+            }
+        }
+        return null;
+    }
+
     /** Whether the newest timeline has been decided on, but lies wholly after this number. Only a promotion's is named in advance. */
     public boolean beginsAfter(long sequence) {
         return idAt(sequence) != currentId();

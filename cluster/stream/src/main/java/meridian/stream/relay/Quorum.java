@@ -126,7 +126,9 @@ final class Quorum implements AutoCloseable {
     void audit(long lastSequence, long lastDigest, Timelines history) {
         for (int i = 0; i < sources.length; i++) {
             Block block = sources[i].advanceTo(lastSequence);
-            if (block == null || sources[i].timelines().promotions() != history.promotions()) {
+            if (block == null
+                    || sources[i].timelines().supersedes(history)
+                    || history.supersedes(sources[i].timelines())) {
                 continue;
             }
             if (block.digest() != lastDigest) {

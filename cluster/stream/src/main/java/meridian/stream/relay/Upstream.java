@@ -182,9 +182,7 @@ final class Upstream implements Standing, AutoCloseable {
         boolean isNews =
                 told != null && (!confirmed || told.currentId() != table.get().currentId());
         // A site that has been superseded may run on until it hears of that.
-        if (isNews
-                && told.promotions() >= table.get().promotions()
-                && (agreed != null || told.continues(table.get()))) {
+        if (isNews && !table.get().supersedes(told) && (agreed != null || told.continues(table.get()))) {
             if (table.adopt(told)) {
                 nextSequence = log.lastSequence() + 1;
                 close();

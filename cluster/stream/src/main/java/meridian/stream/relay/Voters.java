@@ -39,8 +39,8 @@ final class Voters {
 
     /** Entries can be compared only within a timeline, since the next may go on from an old log or from another site's. */
     private boolean isLater(Timelines table, long index, long nowNanos) {
-        if (table.promotions() != adoptedIn.promotions()) {
-            return table.promotions() > adoptedIn.promotions();
+        if (table.supersedes(adoptedIn) || adoptedIn.supersedes(table)) {
+            return table.supersedes(adoptedIn);
         } else if (table.currentId() == adoptedIn.currentId()) {
             return index > adoptedAtIndex;
         }
