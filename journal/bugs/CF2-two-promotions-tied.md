@@ -20,7 +20,7 @@ Terms still tie, so front ends do not halt on hearing the other leader. Until th
 
 ## Test
 
-`ForksTest.ofTwoSitesThatWereEachPromotedTheEarlierGivesWay`. The relays' part has no test, and the scene above has not been run again on real processes.
+`ForksTest.ofTwoSitesThatWereEachPromotedTheEarlierGivesWay` and `TiedPromotionsTest`. The scene above has not been run again on real processes.
 
 ## Cost
 
