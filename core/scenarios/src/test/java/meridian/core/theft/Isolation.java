@@ -33,6 +33,7 @@ final class Isolation {
         if (pool.isIsolated() && !isClosing(pool, order)) {
             withOpeningOrders.add(pool);
             pool.ownHolds = 0;
+            pool.unreserved = 0;
             pool.changed();
         }
     }
