@@ -34,8 +34,11 @@ final class Isolation {
             withOpeningOrders.add(pool);
             pool.ownHolds = 0;
             pool.unreserved = 0;
-            pool.changed();
+        } else if (pool.isIsolated()) {
+            // The orders that lacked it may have gone earlier in this record.
+            pool.unreserved = Math.min(pool.unreserved, mostMaintenance(pool, order.book));
         }
+        pool.changed();
     }
 
     /** A position that has grown has taken margin from its orders. Until the record ends, that is taken to be enough. */
@@ -128,30 +131,49 @@ final class Isolation {
     private void judgeReserve(Account pool, Book book, boolean hasGivenBack) {
         long holds = pool.orders.stream().mapToLong(OpenOrder::hold).sum();
         long reserve = pool.forOrders - holds;
-        long mostMaintenance = 0;
         for (Side side : List.of(Side.Buy, Side.Sell)) {
-            List<OpenOrder> plain = pool.orders.stream()
-                    .filter(order -> order.side == side && !order.reduceOnly)
-                    .toList();
-            long size = pool.size(book) * (side == Side.Buy ? 1 : -1);
-            long opening = plain.stream().mapToLong(OpenOrder::open).sum() + Math.min(0, size);
-            if (opening <= 0) {
-                continue;
-            }
-            if (hasGivenBack && reserve < book.listing.initial(book.mark, opening)) {
+            long opening = opening(pool, book, side);
+            if (hasGivenBack && opening > 0 && reserve < book.listing.initial(book.mark, opening)) {
                 verdict.broken(Promise.ISOLATION, "%s gave back, and has %d to open %d", pool, reserve, opening);
             }
-            long price = plain.stream().mapToLong(OpenOrder::highestPrice).max().orElseThrow();
-            long after = opening + Math.max(0, size);
-            long maintenance = Exact.floor(book.listing.maintenance(price, after), opening, after);
-            mostMaintenance = Math.max(mostMaintenance, maintenance + plain.size() + 2);
         }
+        long mostMaintenance = mostMaintenance(pool, book);
         if (pool.unreserved < 0 || pool.unreserved > Math.max(0, mostMaintenance - Math.max(0, reserve))) {
             verdict.broken(Promise.ISOLATION, "%s lacks %d for orders that have %d", pool, pool.unreserved, reserve);
         }
         if (pool.ownHolds < 0 || pool.ownHolds > holds + Math.max(0, -pool.forOrders)) {
             verdict.broken(Promise.ISOLATION, "%s counts %d of holds of %d", pool, pool.ownHolds, holds);
         }
+    }
+
+    private static long mostMaintenance(Account pool, Book book) {
+        long most = 0;
+        for (Side side : List.of(Side.Buy, Side.Sell)) {
+            long opening = opening(pool, book, side);
+            if (opening > 0) {
+                List<OpenOrder> plain = plain(pool, side);
+                long price =
+                        plain.stream().mapToLong(OpenOrder::highestPrice).max().orElseThrow();
+                long after = opening + Math.max(0, held(pool, book, side));
+                long maintenance = Exact.floor(book.listing.maintenance(price, after), opening, after);
+                most = Math.max(most, maintenance + plain.size() + 2);
+            }
+        }
+        return most;
+    }
+
+    private static long opening(Account pool, Book book, Side side) {
+        return plain(pool, side).stream().mapToLong(OpenOrder::open).sum() + Math.min(0, held(pool, book, side));
+    }
+
+    private static long held(Account pool, Book book, Side side) {
+        return pool.size(book) * (side == Side.Buy ? 1 : -1);
+    }
+
+    private static List<OpenOrder> plain(Account pool, Side side) {
+        return pool.orders.stream()
+                .filter(order -> order.side == side && !order.reduceOnly)
+                .toList();
     }
 
     /** What remains may be below initial margin, but keeps its share of what the position had. */
