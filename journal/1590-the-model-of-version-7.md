@@ -15,7 +15,7 @@ The first 30 seeds of 100,000 records gave 11 differences, and later seeds two m
 | A bust that leaves no position can now leave a shortfall | The model | It looks for one after that fill, as after any other |
 | A parent that is a limit order with the price 0 is rejected either way, but for different reasons | The text | It now says what the core does |
 
-No difference was the core's fault. That is no proof that the rules are wise: a tester then broke the rules for corrections in six ways within minutes ([CE1](bugs/CE1-a-reversal-and-then-a-bust-made-money.md) and those after it), and the model agreed with the core on all of them.
+No difference was the core's fault. That is no proof that the rules are wise: a tester then broke the rules for corrections in six ways within minutes ([CE16](bugs/CE16-a-bust-refunded-a-reversed-deposit.md), and CE2 to CE6), and the model agreed with the core on all of them.
 
 ## What the duel did not reach at first
 

@@ -14,7 +14,7 @@ customer is remembered, and comes out of what a later bust gives. [The rule](../
 **Wrong guesses.** A tester broke two designs of that memory within the hour.
 
 - *A debt for each pool and each kind of correction.* Money went round it through a reversal, a change of margin mode, a relative, a hold and deleveraging
-  ([CE1](bugs/CE1-a-bust-refunded-a-reversed-deposit.md) to [CE5](bugs/CE5-a-hold-hid-money-from-a-bust.md), and [CE7](bugs/CE7-a-bust-refunded-what-deleveraging-took.md)).
+  ([CE16](bugs/CE16-a-bust-refunded-a-reversed-deposit.md), CE2 to [CE5](bugs/CE5-a-hold-hid-money-from-a-bust.md), and [CE7](bugs/CE7-a-bust-refunded-what-deleveraging-took.md)).
 - *One debt for each customer.* Then a bust on any book collected an isolated position's shortfall ([CE14](bugs/CE14-a-bust-collected-another-books-isolated-loss.md)).
   That one is now kept by customer and book.
 

@@ -1,4 +1,4 @@
-# One timeline for each request of the back office
+# 1640: One timeline for each request of the back office
 
 **Problem.** A server of the back office lives through a restore. What it had read before, such as an asset's ID or that no records were lost, was then used in the new timeline ([BO1](bugs/BO1-a-waiting-sign-up-got-a-lost-customers-account.md), [BO2](bugs/BO2-a-deposit-was-booked-in-another-asset.md)).
 Checking again just before each change would only narrow the gap, since a server can be paused between any two steps.

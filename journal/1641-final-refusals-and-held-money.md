@@ -1,4 +1,4 @@
-# Final refusals, and held money
+# 1641: Final refusals, and held money
 
 The options that lost were reasoned about, and not built.
 

@@ -505,14 +505,46 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1260](1260-where-late-requests-wait.md) Where late requests wait in a crash
 - [1261](1261-a-window-from-measured-queues.md) A window from measured queues
 
+## Release 0.7.0
+
+- [1590](1590-the-model-of-version-7.md) The model of version 7 was written from the rules alone
+- [1591](1591-tests-on-withheld-processors.md) Tests on withheld processors
+- [1592](1592-what-version-7-costs-a-plain-order.md) What version 7 costs a plain order
+- [1600](1600-one-history-for-the-plan-and-the-promotion.md) One history for the plan and the promotion
+- [1601](1601-two-sites-both-vote.md) Two sites both vote
+- [1602](1602-a-loss-that-is-proved-late.md) A loss that is proved late
+- [1620](1620-what-a-close-may-spend.md) What a close may spend
+- [1621](1621-a-positions-own-margin.md) An isolated position's own margin
+- [1622](1622-stops-that-outlast-a-record.md) Stops that outlast a record
+- [1623](1623-corrections-that-make-no-money.md) Corrections that make no money
+- [1640](1640-one-timeline-for-each-request.md) One timeline for each request of the back office
+- [1641](1641-final-refusals-and-held-money.md) Final refusals, and held money
+- [1660](1660-rejections-that-hold.md) Rejections that hold
+- [1661](1661-the-order-of-a-records-events.md) The order of a record's events
+- [1680](1680-admission-waits-for-the-spare-witness.md) Admission waits for the spare witness
+- [1681](1681-long-lists-of-orders.md) Long lists of orders in the web server
+- [1700](1700-the-outsider-under-version-7.md) The outsider under cluster version 7
+
 ## Bugs
 
 One page for each bug, in [bugs/](bugs): how it was found, how it showed, its cause, the fix, its test and what the fix cost. IDs with one cause share a page.
 
 ### Open
 
+- [UQ7](bugs/UQ7-the-first-reset-repeats-every-report.md) The first reset under version 6 repeats every report
+- [UQ6](bugs/UQ6-an-old-front-end-repeats-fills-unmarked.md) A front end of 0.5.0 repeats fills unmarked
+- [UQ5](bugs/UQ5-a-rollback-takes-possresend-off.md) A rollback takes PossResend off repeated fills
+- [UL7](bugs/UL7-an-old-site-with-the-arbiter-trades-on.md) An old site that still reaches the arbiter trades on
+- [UL46](bugs/UL46-lost-changes-of-access-can-be-used.md) Access that was taken away in lost records can be used before `confirm-access`
+- [UL4](bugs/UL4-a-rejected-report-may-never-be-repeated.md) A FIX report that the engine rejected may never be repeated
+- [UL31](bugs/UL31-a-resend-by-an-old-binary-lacks-a-tag.md) After a rollback to 0.5.0, a resent FIX report lacks tag 378
+- [UL26](bugs/UL26-a-stop-loss-can-cancel-both-sides.md) A stop-loss can cancel a large account's orders on both sides
+- [UL24](bugs/UL24-an-old-timeline-passes-for-a-loss.md) An old timeline passes for a loss
+- [LM6](bugs/LM6-waiting-risk-replicas-fill-the-disks.md) Risk replicas that wait for room fill the disks further
+- [LM2](bugs/LM2-fix-heartbeats-fill-a-halted-venues-disks.md) FIX heartbeats fill a halted venue's disks
+- [CE8](bugs/CE8-a-busted-close-makes-the-rest-pay.md) A busted close makes the rest of the account pay an isolated loss
+- [CB4](bugs/CB4-a-rejected-orders-stops-show-as-cancelled.md) A rejected order's stops show as cancelled
 - [TS7](bugs/TS7-a-bust-shows-a-balance-that-never-was.md) A bust shows a running balance that never was
-- [TS8](bugs/TS8-a-feed-reports-every-rejected-price.md) `price-feed` reports every rejected price
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
 - [K39](bugs/K39-never-run-on-this-design.md) Much has never been run on this design
@@ -520,7 +552,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [P11](bugs/P11-no-leader-just-after-an-admission.md) When the leader died just as a newcomer was admitted, the other three once elected nobody until it came back
 - [P16](bugs/P16-the-last-machine-sends-its-clients-away.md) The last front end closes its connections when both other machines are dead
 - [P17](bugs/P17-a-replicas-pause-was-noticed.md) On full processors, traders noticed a replica's pause
-- [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
 - [X29](bugs/X29-nodes-that-never-became-ready.md) In a few starved runs, a node never became ready
 - [X34](bugs/X34-backups-hold-quick-hashes.md) Backups and nodes' directories hold quick hashes of traders' passwords
 - [X38](bugs/X38-the-backlog-after-an-outage-is-late.md) The backlog after an outage is late
@@ -530,6 +561,18 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 
 ### Partly fixed
 
+- [X11](bugs/X11-a-client-without-a-timeline-is-told-of-a-loss.md) A client that names no timeline is told of a loss that it has not had
+- [WE7](bugs/WE7-ccxt-called-a-resent-batchs-live-orders-rejected.md) ccxt called the live orders of a resent batch rejected
+- [UL40](bugs/UL40-a-large-cancel-all-had-to-be-repeated.md) A very large spot `cancel-all` had to be repeated
+- [UL38](bugs/UL38-a-starved-web-server-refused-cancels.md) A starved web server refused cancels
+- [UL23](bugs/UL23-a-step-of-a-fix-engines-clock-let-an-order-execute-late.md) A step of a FIX engine's clock let an order execute late
+- [UL113](bugs/UL113-faults-were-played-with-one-price-feed.md) Faults were played with one price feed
+- [UL109](bugs/UL109-the-outsider-allowed-too-many-repeats.md) The outsider allowed FIX repeats that the manual does not
+- [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
+- [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
+- [CD5](bugs/CD5-a-partial-stop-resent-in-a-stall-closed-twice.md) A partial stop that was resent during a stall closed twice
+- [CC4](bugs/CC4-recover-promised-records-that-could-not-be-put-back.md) `recover` promised records that could not be put back
+- [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
 - [X25](bugs/X25-resuming-waits-for-the-archive.md) A session that resumes from far back can wait for the archive
 - [X37](bugs/X37-a-lost-zone-in-an-overload.md) Losing a zone in an overload makes orders late
 - [X39](bugs/X39-feeds-fall-behind-in-a-crash.md) Market data and drop copy fall behind in a crash
@@ -553,8 +596,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [RC6](bugs/RC6-deadline-passed-before-the-deadline.md) An order got `DeadlinePassed` before its deadline
 - [RC7](bugs/RC7-a-resend-after-two-minutes-filled-again.md) A resend after two minutes was filled again
 - [TG3](bugs/TG3-a-resent-order-got-a-new-deadline.md) A resent order without a deadline could execute at any age
-- [TC4](bugs/TC4-recovery-went-on-across-lost-history.md) Recovery went on across lost history
-- [X2](bugs/X2-an-old-site-served-clients-within-reach-of-the-new.md) An old site served clients although it could reach the promoted one
 - [X3](bugs/X3-old-disks-passed-for-a-restart.md) Old disks passed for a harmless restart
 - [X21](bugs/X21-stalls-of-25-seconds.md) The venue twice stalled for about 25 s on a starved machine
 - [X24](bugs/X24-a-poisoned-record-needs-witnesses-that-threw.md) A poisoned record could not be rejected if most witnesses died before they threw
@@ -571,6 +612,161 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 
 ### Fixed
 
+- [Z62](bugs/Z62-a-book-without-feeds-took-new-risk.md) A perpetual with no feeds took new risk
+- [Z15](bugs/Z15-a-fill-passed-a-position-limit.md) A fill could take an account past its position limit
+- [X2](bugs/X2-an-old-site-served-clients-within-reach-of-the-new.md) An old site served clients although it could reach the promoted one
+- [WE9](bugs/WE9-a-whole-positions-stop-loss-closed-a-part.md) A stop-loss for the whole position closed a part
+- [WE8](bugs/WE8-a-candle-topic-closed-the-books-stream.md) A topic of candles closed the book's stream
+- [WE6](bugs/WE6-a-batch-swallowed-the-notice-of-a-loss.md) A batch swallowed the notice of lost history
+- [WE5](bugs/WE5-a-spot-stream-froze-when-its-perpetual-was-followed.md) A spot stream froze when somebody followed its perpetual
+- [WE4](bugs/WE4-the-packed-layout-shuffled-an-orders-changes.md) The packed layout shuffled an order's changes
+- [WE3](bugs/WE3-two-trading-stops-left-both-stop-losses.md) Two `trading-stop` requests left both stop-losses
+- [WE2](bugs/WE2-a-rejected-trading-stop-closed-the-position.md) A rejected `trading-stop` closed the position
+- [WE1](bugs/WE1-a-filled-stop-loss-stayed-open-in-the-history.md) A filled stop-loss stayed open in the history
+- [UQ8](bugs/UQ8-a-goodbye-before-the-finalisation-counted-as-a-cut.md) A goodbye from before the finalisation counted as a cut
+- [UQ4](bugs/UQ4-a-switch-of-version-unranked-a-stop-loss.md) A switch of version took a released stop-loss's rank away
+- [UQ3](bugs/UQ3-an-old-backup-with-a-tilde.md) A backup whose cluster file had a `~` could not be restored
+- [UQ2](bugs/UQ2-a-standby-that-missed-a-rollback.md) A standby that had missed a rollback could not start
+- [UQ1](bugs/UQ1-await-history-did-not-wait.md) `snapshot --await-history` did not wait for a late history
+- [UL8](bugs/UL8-connected-clients-got-lost-confirmations.md) Clients of a site that had been replaced got confirmations
+- [UL6](bugs/UL6-nothing-fenced-the-arbiter.md) Nothing fenced the arbiter during a promotion
+- [UL5](bugs/UL5-a-promotion-dropped-uncommitted-entries.md) A promotion dropped entries that a survivor had fsynced
+- [UL48](bugs/UL48-a-stranger-filled-the-back-office.md) A stranger filled the back office
+- [UL44](bugs/UL44-health-refused-head-and-options.md) `/health` refused HEAD and OPTIONS
+- [UL3](bugs/UL3-a-disabled-session-withdrew-after-a-promotion.md) A disabled session withdrew after a promotion
+- [UL22](bugs/UL22-simultaneous-trading-stops.md) Simultaneous `trading-stop` requests
+- [UL21](bugs/UL21-a-median-of-old-quotes-was-dated-as-new.md) A median of old quotes was dated as new
+- [UL20](bugs/UL20-the-stream-looked-quiet-while-the-history-was-dead.md) The stream looked quiet while the history was dead
+- [UL2](bugs/UL2-a-paid-withdrawal-was-paid-again.md) A withdrawal was paid again after a promotion
+- [UL19](bugs/UL19-a-deposit-to-account-0-could-not-be-reversed.md) A deposit to account 0 could not be reversed
+- [UL18](bugs/UL18-a-cancel-gave-a-reversed-deposit-back.md) A cancel gave a reversed deposit back
+- [UL17](bugs/UL17-only-a-command-kept-few-feeds-out.md) Only a command kept a perpetual with too few feeds out
+- [UL16](bugs/UL16-the-notice-of-lost-reports-expired.md) The notice of lost reports expired
+- [UL15](bugs/UL15-a-rejected-amendment-could-be-carried-out.md) A rejected amendment could be carried out by an earlier copy
+- [UL14](bugs/UL14-a-refused-deposit-was-carried-out-later.md) A change that got 422 was carried out later
+- [UL13](bugs/UL13-an-order-that-got-venuefull-could-execute.md) An order that got `VenueFull` could execute when it was resent
+- [UL110](bugs/UL110-a-rejection-was-taken-as-proof.md) The outsider took a replay's rejection as proof that it did nothing
+- [UL106](bugs/UL106-checks-lost-with-the-audit.md) Checks were lost with the audit and the attacks
+- [UL102](bugs/UL102-a-web-api-that-only-refused-passed.md) The outsider passed a web API that only turned clients away
+- [UL1](bugs/UL1-a-late-replica-was-not-heard.md) A replica or a backup that started late was not heard
+- [TS8](bugs/TS8-a-feed-reports-every-rejected-price.md) `price-feed` reports every rejected price
+- [TC4](bugs/TC4-recovery-went-on-across-lost-history.md) Recovery went on across lost history
+- [RV8](bugs/RV8-a-stricter-isolation-stopped-the-history.md) A stricter default isolation stopped the history
+- [RV7](bugs/RV7-a-stalled-answer-was-dated-as-new.md) A stalled answer was dated as new
+- [RV6](bugs/RV6-an-approval-that-got-401-had-been-made.md) An approval or a reversal that got 401 had been made
+- [RV5](bugs/RV5-a-typed-reference-stranded-a-hold.md) A typed reference stranded a hold
+- [RV4](bugs/RV4-a-reversal-overlooked-held-money.md) A reversal overlooked held money
+- [RV3](bugs/RV3-an-isolated-loss-narrowed-a-stop-loss.md) An isolated loss narrowed a stop-loss
+- [RV2](bugs/RV2-a-failed-handover-was-remembered.md) A failed handover was taken for a later move
+- [RV14](bugs/RV14-the-back-office-kept-its-old-certificate.md) The back office kept its old certificate
+- [RV13](bugs/RV13-waiting-readers-shut-the-history-out.md) Waiting readers shut the history out
+- [RV12](bugs/RV12-spot-and-perpetual-markets-silenced-an-exchange.md) Spot and perpetual markets silenced an exchange
+- [RV11](bugs/RV11-uploads-had-no-checksum.md) Uploads had no checksum, and failed ones stayed open
+- [RV10](bugs/RV10-an-idle-timer-cut-off-an-answer.md) An idle timer cut off an answer
+- [RV1](bugs/RV1-enrolment-ignored-disks.md) Enrolment ignored full disks
+- [RK3](bugs/RK3-a-hold-that-got-401-had-been-made.md) A hold that got 401 had taken the customer's money
+- [RK2](bugs/RK2-a-hold-that-was-refused-for-its-asset-was-carried-out.md) A hold that got 422 for its asset was carried out later
+- [RK1](bugs/RK1-a-filled-stop-stayed-open-in-the-history.md) A filled stop stayed open in the history
+- [RA4](bugs/RA4-a-leader-that-got-only-small-packets-kept-the-lead.md) A leader that got only small packets kept the lead
+- [RA3](bugs/RA3-a-drain-broke-the-quorum.md) A drain broke the quorum
+- [RA2](bugs/RA2-a-second-power-cut-passed-for-a-restore.md) A second power cut passed for a restore
+- [RA1](bugs/RA1-a-rebooted-member-waited-for-ever.md) A rebooted sequencer with a later term waited for ever
+- [PU9](bugs/PU9-margin-stayed-isolated-after-a-stale-index.md) A cancelled order's margin stayed in an isolated position
+- [PU8](bugs/PU8-a-reversal-charged-its-opening-fee-to-the-close.md) A reversal charged its opening fee to the close
+- [PU7](bugs/PU7-closed-profit-left-out-a-liquidations-money.md) Closed profit left out a liquidation's money
+- [PU6](bugs/PU6-a-resting-sell-opened-beyond-its-leverage.md) A resting sell opened beyond its chosen leverage
+- [PU5](bugs/PU5-an-enlarged-order-outgrew-its-stop-loss.md) An enlarged order outgrew its stop-loss
+- [PU4](bugs/PU4-an-attached-stop-was-not-judged-by-its-price.md) An attached stop was not judged by its own price
+- [PU3](bugs/PU3-a-position-was-shown-at-two-marks.md) A position was shown at two marks at once
+- [PU2](bugs/PU2-a-long-was-shown-a-liquidation-price-above-the-mark.md) A long was shown a liquidation price above the mark
+- [PU10](bugs/PU10-up-empty-opened-the-example-venue.md) `up --empty` opened the example venue
+- [PU1](bugs/PU1-an-unfilled-bid-lifted-an-isolated-cap.md) An order that never traded lifted an isolated position's cap
+- [OT9](bugs/OT9-a-leader-without-its-lease-kept-the-lead.md) A leader without its lease kept the lead
+- [OT8](bugs/OT8-recover-overlooked-the-old-sites-relay.md) `recover` overlooked a relay of the old site
+- [OT7](bugs/OT7-a-power-cut-lost-more-than-the-bound.md) A power cut lost far more than `max_loss_ms`
+- [OT6](bugs/OT6-recover-offered-a-plan-that-was-refused.md) `recover` offered a plan that the sequencers refused
+- [OT5](bugs/OT5-the-arbiter-never-heard-of-a-promotion.md) The arbiter did not heed a promotion
+- [OT4](bugs/OT4-a-restored-copy-could-not-start.md) The restored copy of a bounded venue could not start
+- [OT3](bugs/OT3-drain-passed-the-last-outside-relay.md) `drain` passed the last relay that `max_loss_ms` needed
+- [OT2](bugs/OT2-a-promotion-dropped-what-the-logs-held.md) A promotion dropped orders that all the logs held
+- [OT12](bugs/OT12-a-restore-at-the-standby-skipped-the-gate.md) A restore at the standby needed no `confirm-access`
+- [OT11](bugs/OT11-a-restart-moved-the-venue-back.md) A restart of all nodes moved the venue back
+- [OT10](bugs/OT10-the-lead-returned-to-a-drained-sequencer.md) The lead returned to a drained sequencer
+- [OT1](bugs/OT1-a-move-to-full-disks-cancelled-every-order.md) A move to full disks cancelled every order
+- [MN9](bugs/MN9-a-trailing-stop-missed-its-best-mark.md) A trailing stop missed its best mark
+- [MN8](bugs/MN8-one-far-bid-blocked-a-stop-loss.md) One far bid got a stop-loss refused
+- [MN7](bugs/MN7-one-liquidation-stopped-every-replica.md) One liquidation stopped every replica, and rejecting it did not help
+- [MN6](bugs/MN6-a-refused-stop-left-its-order-buying.md) A refused stop left its order buying
+- [MN5](bugs/MN5-a-bust-made-the-rest-pay-an-isolated-loss.md) A bust of one dollar made the rest of the account pay an isolated loss
+- [MN4](bugs/MN4-the-fund-lost-more-than-its-cap.md) The fund lost more than its cap
+- [MN3](bugs/MN3-a-leverage-of-one-made-a-bust-a-gift.md) A leverage of 1 made a bust a gift of the whole notional
+- [MN2](bugs/MN2-an-attached-stop-fired-on-an-earlier-price.md) An attached stop fired on a price from before it was sent
+- [MN13](bugs/MN13-partial-closes-rounded-a-position-into-bankruptcy.md) Partial closes rounded an isolated position into bankruptcy
+- [MN12](bugs/MN12-delisting-skipped-deleveraging.md) Delisting skipped deleveraging, and the venue's debt stopped all withdrawals
+- [MN11](bugs/MN11-a-low-leverage-disarmed-a-stop-loss.md) A low leverage disarmed a stop-loss
+- [MN10](bugs/MN10-lower-margins-drained-an-isolated-position.md) Lowering a book's margins drained isolated positions
+- [MN1](bugs/MN1-a-stop-loss-was-used-up-on-dead-bids.md) A stop-loss was used up on orders that it could only cancel
+- [LM8](bugs/LM8-two-states-accepted-at-once-were-both-refused.md) Two states that were accepted at once were both refused
+- [LM7](bugs/LM7-a-slow-witness-stalled-the-loss-of-a-quick-one.md) A slow witness stalled the loss of a quick one
+- [LM5](bugs/LM5-makers-who-cancelled-all-together-cancelled-nothing.md) Makers who called `cancel-all` together cancelled nothing
+- [LM4](bugs/LM4-a-busy-fix-thread-starved-those-who-moved.md) A busy FIX thread starved the engines that had moved to it
+- [LM3](bugs/LM3-large-accounts-never-got-their-streams-back.md) Large accounts never got their private streams back
+- [LM1](bugs/LM1-stalled-readers-took-the-web-server-down.md) Stalled readers used up the web server's memory
+- [FX8](bugs/FX8-the-highest-reference-stopped-the-drop-copy-client.md) The highest reference stopped the `DropCopyClient`
+- [FX7](bugs/FX7-a-cancel-behind-a-burst-was-lost-at-a-hang-up.md) A FIX cancel behind a burst was lost at a hang-up
+- [FX6](bugs/FX6-a-reset-behind-a-burst-hung-the-fix-session.md) A reset behind a burst hung the FIX session
+- [FX5](bugs/FX5-a-follower-stayed-at-a-paused-front-end-in-zones.md) In a venue with zones, a follower stayed 5 s at a paused front end
+- [FX4](bugs/FX4-trade-py-never-left-a-front-end-in-zones.md) In a venue with zones, `trade.py` never left a front end that was cut off
+- [FX3](bugs/FX3-a-drop-copy-client-stopped-at-a-fill-that-it-did-not-know.md) A `DropCopyClient` stopped for good at a kind of fill that it did not know
+- [FX2](bugs/FX2-an-expired-fix-order-traded.md) A FIX order that does not rest traded after its expiry
+- [FX1](bugs/FX1-a-group-scouted-on-its-dead-connections.md) A `SessionGroup` scouted on its own dead connections
+- [CE9](bugs/CE9-an-order-that-met-nothing-cancelled-a-stop-loss.md) An order that met nothing cancelled a stop-loss
+- [CE7](bugs/CE7-a-bust-refunded-what-deleveraging-took.md) A bust refunded what deleveraging had taken
+- [CE6](bugs/CE6-a-far-bid-ended-a-stop-limit.md) A far bid still ended a stop-limit
+- [CE5](bugs/CE5-a-hold-hid-money-from-a-bust.md) A hold hid money from a bust
+- [CE4](bugs/CE4-an-isolated-pool-hid-money-from-a-bust.md) An isolated pool hid money from a bust
+- [CE3](bugs/CE3-a-bust-within-a-family-doubled-its-money.md) A bust within a family doubled its money
+- [CE2](bugs/CE2-a-change-of-mode-shed-a-debt.md) A change of margin mode shed the debt to the fund
+- [CE16](bugs/CE16-a-bust-refunded-a-reversed-deposit.md) A bust refunded a deposit that had been reversed
+- [CE15](bugs/CE15-the-history-missed-what-a-correction-gathered.md) The history missed what a correction gathered
+- [CE14](bugs/CE14-a-bust-collected-another-books-isolated-loss.md) A bust collected another book's isolated loss
+- [CE13](bugs/CE13-the-history-missed-a-repayment-to-the-fund.md) The history missed a repayment to the fund
+- [CE12](bugs/CE12-a-rollback-cancelled-an-isolated-bid.md) A rollback cancelled an isolated bid
+- [CE11](bugs/CE11-a-switch-of-version-gave-a-position-its-orders-margin.md) A switch of version gave a position its order's margin
+- [CE10](bugs/CE10-activating-version-7-cancelled-an-isolated-sell.md) Activating version 7 cancelled an isolated sell
+- [CD7](bugs/CD7-orders-waited-for-a-slow-witness-that-had-hung.md) Orders waited for a slow witness that had hung
+- [CD6](bugs/CD6-a-batch-said-ok-to-an-order-that-it-never-placed.md) A batch answered 0 for an order that it never placed
+- [CD4](bugs/CD4-a-new-trading-stop-was-taken-for-a-copy.md) A request that repeated a partial stop did nothing else
+- [CD3](bugs/CD3-a-comma-before-four-decimals-cut-the-amount.md) A comma before four decimals cut the amount
+- [CD2](bugs/CD2-a-rounded-or-held-copy-paid-again.md) A rounded or held copy paid again
+- [CD1](bugs/CD1-a-second-server-refused-what-the-first-then-booked.md) A second server refused a deposit that the first then booked
+- [CC5](bugs/CC5-recover-chose-a-removed-sequencer.md) `recover` chose a sequencer that had been removed
+- [CC3](bugs/CC3-a-put-back-lost-records-and-opened-the-books.md) A put-back lost records, and opened the books
+- [CC2](bugs/CC2-recover-overlooked-the-history.md) `recover` overlooked the history
+- [CC1](bugs/CC1-the-runbook-used-up-a-paid-withdrawals-reference.md) After a restore, the runbook used up a paid withdrawal's reference
+- [CB6](bugs/CB6-a-resent-partial-stop-closed-twice.md) A resent stop for a part of a position closed twice as much
+- [CB5](bugs/CB5-place-with-stops-hid-that-the-order-exists.md) `placeWithStops` hid that a resent order exists
+- [CB3](bugs/CB3-ccxt-never-heard-of-a-bust.md) ccxt's stream never had a bust
+- [CB2](bugs/CB2-a-status-called-another-sessions-order-rejected.md) A FIX status called a live order of the account's other session rejected
+- [CB1](bugs/CB1-a-cancel-behind-a-rejected-replace-called-the-order-rejected.md) A FIX cancel behind a rejected replace called the live order rejected
+- [CA5](bugs/CA5-a-reset-sent-the-first-report-last.md) A reset sent a FIX session's first report last
+- [CA4](bugs/CA4-the-fund-was-counted-on-five-times.md) The fund was counted on five times
+- [CA3](bugs/CA3-a-far-bid-shortened-a-stop-losss-reach.md) A far bid shortened a stop-loss's reach
+- [CA2](bugs/CA2-a-later-order-cancelled-a-released-stop-loss.md) A later order cancelled a released stop-loss
+- [CA1](bugs/CA1-a-bust-refunded-what-the-fund-paid.md) A bust refunded what the fund had paid
+- [BO9](bugs/BO9-slow-callers-of-metrics-stopped-the-web-server.md) Slow callers of `--metrics` stopped the web server
+- [BO8](bugs/BO8-health-passed-on-a-full-server.md) `/health` passed on a full server
+- [BO7](bugs/BO7-one-dropped-market-silenced-an-exchange.md) One market that an exchange dropped silenced all its books
+- [BO6](bugs/BO6-a-relisted-book-got-no-prices.md) A relisted book got no prices from running feeds
+- [BO5](bugs/BO5-lost-account-numbers-were-given-again.md) With an account 999999, lost numbers were given again
+- [BO4](bugs/BO4-another-holds-key-blocked-an-approval.md) Another hold's key blocked an approval
+- [BO3](bugs/BO3-a-disabled-reader-got-later-events.md) A disabled session's waiting reader got later events
+- [BO2](bugs/BO2-a-deposit-was-booked-in-another-asset.md) After a loss, a deposit was booked in another asset
+- [BO13](bugs/BO13-a-rate-limit-reordered-a-files-rows.md) A rate limit reordered a file's rows
+- [BO12](bugs/BO12-the-original-of-a-cut-reference-paid-again.md) The original of a reference that a spreadsheet had cut paid again
+- [BO11](bugs/BO11-an-amount-was-booked-a-thousand-times-too-small.md) An amount was booked a thousand times too small
+- [BO10](bugs/BO10-rows-above-the-header-vanished.md) Rows above the header vanished
+- [BO1](bugs/BO1-a-waiting-sign-up-got-a-lost-customers-account.md) A waiting sign-up got a lost customer's account
 - [KN2, KN3](bugs/KN2-a-rejected-order-executed.md) An order that had been rejected executed when a copy of it came
 - [TG1](bugs/TG1-tags-stopped-the-venue.md) Tags stopped the venue after a few minutes
 - [TG2](bugs/TG2-a-repeated-move-paid-twice.md) `move-funds` paid twice when it was repeated
@@ -1088,9 +1284,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [SY2](bugs/SY2-expired-output-failed-a-restore.md) Damage to expired output failed a restore
 - [FY1](bugs/FY1-recovery-kept-an-engine-out.md) A firm's recovery connections kept its engine out
 - [FY2](bugs/FY2-cancel-all-of-one-halted-book.md) A `cancel-all` of one halted book failed even if nothing was open
-- [X11](bugs/X11-a-client-without-a-timeline-is-told-of-a-loss.md) A client that names no timeline is told of a loss that it has not had
 - [TO4](bugs/TO4-a-rollback-to-version-3-ends-safeguards-silently.md) Going back to cluster version 3 ends protections and timers silently
-- [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
 - [TA1](bugs/TA1-the-lead-stayed-at-a-site-that-could-not-trade.md) The lead stayed at a site that could not trade
 - [RF1](bugs/RF1-an-unstamped-probe-vouched-for-a-foreign-log.md) A leader that had fetched a checkpoint vouched for another venue's log
 - [RF2, RF3](bugs/RF2-the-lead-went-back-to-a-stalled-disk.md) Two needless waits after a change of leader
@@ -1113,7 +1307,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [X14](bugs/X14-wrong-reports-in-a-starved-move.md) A check reported wrong reports during a move on full processors
 - [X15](bugs/X15-violations-of-an-unknown-kind.md) One starved run had violations of an unknown kind
 - [X17](bugs/X17-like-orders-in-one-millisecond.md) Two like orders that are signed in one millisecond count as one
-- [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
 - [RU1](bugs/RU1-the-model-forgot-the-wrong-name.md) The reference model forgot the wrong name when the lines were full
 - [TA5](bugs/TA5-a-roll-changed-a-fix-report.md) A roll changed a FIX report that had been sent
 - [TT2](bugs/TT2-a-refused-order-left-its-stop.md) An order that was not carried out left its stop

@@ -1,4 +1,4 @@
-# CE1: A bust refunded a deposit that had been reversed
+# CE16: A bust refunded a deposit that had been reversed
 
 Status: fixed from cluster version 7.
 
