@@ -612,6 +612,10 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 
 ### Fixed
 
+- [CF4](bugs/CF4-with-keys-a-move-ignored-full-disks.md) With keys, a move still ignored full disks
+- [CF3](bugs/CF3-an-admitted-loss-was-declared-again.md) A loss that had been admitted was declared again
+- [CF2](bugs/CF2-two-promotions-tied.md) Two promotions tied, and the earlier undid the later
+- [CF1](bugs/CF1-with-keys-the-witnesses-stayed-behind.md) With keys, the witnesses did not follow the lead at two sites alone
 - [Z62](bugs/Z62-a-book-without-feeds-took-new-risk.md) A perpetual with no feeds took new risk
 - [Z15](bugs/Z15-a-fill-passed-a-position-limit.md) A fill could take an account past its position limit
 - [X2](bugs/X2-an-old-site-served-clients-within-reach-of-the-new.md) An old site served clients although it could reach the promoted one

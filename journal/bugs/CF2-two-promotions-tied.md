@@ -1,6 +1,6 @@
 # CF2: Two promotions tied, and the earlier undid the later
 
-Status: mended in the sequencers and relays, but not yet shown on real processes.
+Status: fixed.
 
 Found by: a test of the changes to two sites, on real processes.
 
@@ -20,7 +20,7 @@ Terms still tie, so front ends do not halt on hearing the other leader. Until th
 
 ## Test
 
-`ForksTest.ofTwoSitesThatWereEachPromotedTheEarlierGivesWay` and `TiedPromotionsTest`. The scene above has not been run again on real processes.
+`ForksTest.ofTwoSitesThatWereEachPromotedTheEarlierGivesWay` and `TiedPromotionsTest`. The scene above passed once on real processes, but no test plays it.
 
 ## Cost
 

@@ -18,7 +18,7 @@ For such a timeline, any admitted loss that the stream still shows counts as the
 
 ## Test
 
-`HiddenLossesTest`. The scene has not been run again on real processes.
+`HiddenLossesTest`. The scene passed once on real processes.
 
 ## Cost
 

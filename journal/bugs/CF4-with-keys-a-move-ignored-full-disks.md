@@ -18,7 +18,7 @@ As [OT1](OT1-a-move-to-full-disks-cancelled-every-order.md), after its fix.
 
 ## Test
 
-`InputRightsTest.aNodeIsPresentOnlyInItsOwnRoles`. The scene has not been run again with keys.
+`InputRightsTest.aNodeIsPresentOnlyInItsOwnRoles`. The scene passed once on real processes with keys.
 
 ## Cost
 
