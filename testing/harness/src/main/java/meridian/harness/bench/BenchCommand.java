@@ -37,6 +37,9 @@ public final class BenchCommand implements Subcommand {
                     "With --core-only: the numbers of threads to time the core with, 1 or 2. Default: 2, as in a replica.")
     private List<Integer> threads;
 
+    @Option(names = "--dearest", description = "With --core-only: also list the longest single records of each kind.")
+    private boolean dearest;
+
     @Override
     public Integer call() throws Exception {
         if (coreOnly) {
@@ -45,8 +48,8 @@ public final class BenchCommand implements Subcommand {
             }
             return timeCore(read()).missed().isEmpty() ? 0 : 1;
         }
-        if (threads != null) {
-            throw new OperatorException("--threads needs --core-only");
+        if (threads != null || dearest) {
+            throw new OperatorException((dearest ? "--dearest" : "--threads") + " needs --core-only");
         }
         if (options.pack != null) {
             new Bench(read(), options, System.out).pack();
@@ -57,6 +60,7 @@ public final class BenchCommand implements Subcommand {
 
     private CoreBench.Report timeCore(Workload workload) throws IOException, InterruptedException {
         CoreBench.Report report = new CoreBench(workload, Sizing.replicaHeapFlags(workload), System.out)
+                .listingDearest(dearest)
                 .run(threads == null ? List.of(2) : threads, options.data, options.keep);
         if (options.report != null) {
             Report.writeJson(report, options.report);

@@ -32,7 +32,8 @@ record Observations(
         LagJudge lagJudge,
         long startNanos,
         double webCores,
-        long hostStealMillis) {
+        long hostStealMillis,
+        Map<String, Long> withdrawals) {
 
     Report report(Workload workload, Setup setup, Testbed testbed, Verdict verdict) {
         Findings findings = testbed.findings();
@@ -75,6 +76,7 @@ record Observations(
                 figures.rejected(),
                 verdict.fills(),
                 verdict.liquidations(),
+                withdrawals,
                 measurements.count(Measurements.SESSIONS_CONNECTED),
                 measurements.count(Measurements.AUDIENCE_CONNECTED),
                 testbed.cluster().config().replicas().size(),

@@ -2,10 +2,12 @@ package meridian.harness.bench;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -16,6 +18,7 @@ import meridian.harness.fault.DeclaredOutages;
 import meridian.harness.fault.FaultOutcome;
 import meridian.harness.fault.Faults;
 import meridian.harness.fault.LagJudge;
+import meridian.harness.load.Custodian;
 import meridian.harness.load.FaultWindows;
 import meridian.harness.load.IndexFeed;
 import meridian.harness.load.LoadGenerator;
@@ -143,7 +146,11 @@ final class Run {
             progress.accept("opening the market");
             new Opening(workload, passwords, operator).open();
             try (IndexFeed index = new IndexFeed(
-                    workload, connect(Market.PRICE_FEED_SESSION, passwords.of(Market.PRICE_FEED_SESSION)))) {
+                            workload, connect(Market.PRICE_FEED_SESSION, passwords.of(Market.PRICE_FEED_SESSION)));
+                    Custodian custodian = new Custodian(
+                            workload,
+                            configOf(Market.CUSTODY_SESSION, passwords.of(Market.CUSTODY_SESSION)),
+                            custodyRecording())) {
                 long recordedAfter = prepare(faults, webServers.start(passwords, operator));
 
                 if (!options.checkMeanwhile) {
@@ -153,6 +160,7 @@ final class Run {
                 long startNanos = awaitStart();
                 progress.accept("trading for " + workload.seconds() + " s");
                 index.startTimeline(startNanos);
+                custodian.startTimeline(startNanos);
                 webServers.measure(timeline, startNanos);
                 monitor.startCounting(nanos -> timeline.isMeasured(nanos - startNanos));
                 faults.schedule(startNanos, startNanos + timeline.endNanos());
@@ -166,6 +174,7 @@ final class Run {
                     faults.awaitEveryReplica();
                 }
 
+                Map<String, Long> withdrawals = custodian.finish();
                 long drainedThrough = drain();
                 List<HashReport> hashes = finalHashes();
                 faults.switches().forEach(change -> hashes.addAll(change.hashes()));
@@ -177,11 +186,15 @@ final class Run {
                 sequence.copyThrough(testbed.head());
                 Set<Integer> unrecorded = new HashSet<>(Set.of(Market.OPERATOR_SESSION, Market.PRICE_FEED_SESSION));
                 new OfflinePositions(workload).sessionIds().forEach(unrecorded::add);
+                unrecorded.add(Market.CUSTODY_SESSION); // Like them, it leaves before the drain.
                 unrecorded.addAll(split.sessionIds());
                 var outages = new ArrayList<>(faults.outages());
                 outages.addAll(declaredOutages.read());
-                var evidence =
-                        new Evidence(load.recordings(), recordedAfter, drainedThrough, unrecorded, hashes, outages);
+                List<Path> recordings = new ArrayList<>(load.recordings());
+                if (workload.hasWithdrawals()) {
+                    recordings.add(custodyRecording());
+                }
+                var evidence = new Evidence(recordings, recordedAfter, drainedThrough, unrecorded, hashes, outages);
                 LagJudge lagJudge = faults.lagJudge(startNanos, declaredOutages);
                 return new Observations(
                         evidence,
@@ -192,7 +205,8 @@ final class Run {
                         lagJudge,
                         startNanos,
                         webServers.cores(),
-                        stolenMillis);
+                        stolenMillis,
+                        withdrawals);
             }
         }
     }
@@ -254,9 +268,17 @@ final class Run {
     }
 
     private OperatorClient connect(int sessionId, String password) {
+        return OperatorClient.connect(configOf(sessionId, password), PATIENCE);
+    }
+
+    private Path custodyRecording() {
+        return workspace.evidence().resolve("custody.recording");
+    }
+
+    private SessionConfig configOf(int sessionId, String password) {
         Tls tls = ClusterTls.forClient(testbed.cluster().config());
         var config = new SessionConfig(testbed.cluster().addresses(NodeRole.GATEWAY), sessionId, password);
-        return OperatorClient.connect(config.over(() -> new NettyNetwork(tls)), PATIENCE);
+        return config.over(() -> new NettyNetwork(tls));
     }
 
     /** Only nodes may read the stream, so on a cluster with keys this borrows the first relay's. */

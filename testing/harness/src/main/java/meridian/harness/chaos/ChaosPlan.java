@@ -130,6 +130,7 @@ final class ChaosPlan {
                 0,
                 1.0,
                 null,
+                0,
                 0);
     }
 

@@ -44,12 +44,19 @@ public final class CoreBench {
     private final Workload workload;
     private final List<String> heapFlags;
     private final PrintStream out;
+    private boolean listsDearest;
 
     /** @param heapFlags what the workload's replicas would get besides their usual options */
     public CoreBench(Workload workload, List<String> heapFlags, PrintStream out) {
         this.workload = workload;
         this.heapFlags = heapFlags;
         this.out = out;
+    }
+
+    /** After the timings, it applies the tape once more to print the {@link DearestRecords}. */
+    public CoreBench listingDearest(boolean lists) {
+        listsDearest = lists;
+        return this;
     }
 
     /** @param keep whether to leave the tape in place, for a profiler */
@@ -72,6 +79,9 @@ public final class CoreBench {
                 for (int threads : new LinkedHashSet<>(threadCounts)) {
                     results.computeIfAbsent(threads, none -> new ArrayList<>()).add(time(tape, threads, traffic));
                 }
+            }
+            if (listsDearest) {
+                runAsReplica(DearestRecords.class, List.of(tape.toString()));
             }
             List<Row> rows = new ArrayList<>();
             results.forEach((threads, rounds) -> rows.add(row(threads, rounds, traffic.requests())));
@@ -99,16 +109,7 @@ public final class CoreBench {
     private Timing.Result time(Path tape, int threads, Traffic.Summary traffic)
             throws IOException, InterruptedException {
         File resultFile = tape.resolveSibling("result.json").toFile();
-        List<String> flags = new ArrayList<>(JvmKind.REPLICA.flags());
-        flags.addAll(heapFlags);
-        List<String> arguments = List.of(tape.toString(), Integer.toString(threads), resultFile.toString());
-        Process process = Jvm.process(Distribution.current(), flags, Timing.class, arguments)
-                .redirectErrorStream(true)
-                .start();
-        process.getInputStream().transferTo(out);
-        if (process.waitFor() != 0) {
-            throw new OperatorException("the timed process ended with status " + process.exitValue());
-        }
+        runAsReplica(Timing.class, List.of(tape.toString(), Integer.toString(threads), resultFile.toString()));
         Timing.Result result = new ObjectMapper().readValue(resultFile, Timing.Result.class);
         if (result.chain() != traffic.chain()) {
             throw new OperatorException(
@@ -118,6 +119,18 @@ public final class CoreBench {
                 "threads %d: %,d ns a request, %,d ns of processor time, %,d fills%n",
                 threads, result.nanos() / traffic.requests(), result.cpuNanos() / traffic.requests(), result.fills());
         return result;
+    }
+
+    private void runAsReplica(Class<?> main, List<String> arguments) throws IOException, InterruptedException {
+        List<String> flags = new ArrayList<>(JvmKind.REPLICA.flags());
+        flags.addAll(heapFlags);
+        Process process = Jvm.process(Distribution.current(), flags, main, arguments)
+                .redirectErrorStream(true)
+                .start();
+        process.getInputStream().transferTo(out);
+        if (process.waitFor() != 0) {
+            throw new OperatorException("the timed process ended with status " + process.exitValue());
+        }
     }
 
     private static Row row(int threads, List<Timing.Result> rounds, long requests) {

@@ -27,9 +27,14 @@ record Feeding(RecordHandler records, Runnable finish) {
 
     /** As a replica does it: in batches, reading ahead, and with fresh memory made in the background. */
     static Feeding of(Core core, int threads) {
+        return of(core, threads, core::decide);
+    }
+
+    /** @param decider has the core decide each record */
+    static Feeding of(Core core, int threads, RecordHandler decider) {
         requireSupported(threads);
         SecondThread second = threads == 1 ? null : new SecondThread(core);
-        ReadAhead readAhead = core.readingAhead(core::decide);
+        ReadAhead readAhead = core.readingAhead(decider);
         SlabSupply slabs = new SlabSupply(Executors.newSingleThreadExecutor(new Daemons("slabs")));
         Runnable endBatch = () -> {
             readAhead.flush();

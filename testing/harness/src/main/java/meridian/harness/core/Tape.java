@@ -4,15 +4,19 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import org.agrona.DirectBuffer;
+import org.agrona.IoUtil;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -38,6 +42,15 @@ final class Tape {
 
     static boolean isMeasured(Path file) {
         return file.toString().endsWith(MEASURED);
+    }
+
+    /** Gives each file's bytes, which are in memory by then, and whether it is measured. */
+    static void forEachFile(Path directory, BiConsumer<DirectBuffer, Boolean> player) throws IOException {
+        for (Path file : files(directory)) {
+            MappedByteBuffer bytes = IoUtil.mapExistingFile(file.toFile(), FileChannel.MapMode.READ_ONLY, "tape");
+            player.accept(new UnsafeBuffer(bytes.load()), isMeasured(file));
+            IoUtil.unmap(bytes);
+        }
     }
 
     /** Plays one file's bytes, and returns the number of its last record. */

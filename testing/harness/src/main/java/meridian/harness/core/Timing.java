@@ -5,16 +5,12 @@ import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.MappedByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import meridian.core.Core;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BookTradeDecoder;
 import org.agrona.DirectBuffer;
-import org.agrona.IoUtil;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** The process that applies a tape once, and times its measured files. Arguments: the tape, the threads, the result's file. */
 public final class Timing {
@@ -26,6 +22,8 @@ public final class Timing {
 
     private final Core core = new Core(this::onOutput);
     private boolean measured;
+    private long nanos;
+    private long cpuNanos;
     private long fills;
 
     private Timing() {}
@@ -37,22 +35,17 @@ public final class Timing {
 
     private Result apply(Path tape, int threads) throws IOException {
         Feeding feeding = Feeding.of(core, threads);
-        long nanos = 0;
-        long cpuNanos = 0;
-        for (Path file : Tape.files(tape)) {
-            MappedByteBuffer bytes = IoUtil.mapExistingFile(file.toFile(), FileChannel.MapMode.READ_ONLY, "tape");
-            bytes.load();
-            measured = Tape.isMeasured(file);
+        Tape.forEachFile(tape, (bytes, isMeasured) -> {
+            measured = isMeasured;
             long cpuBefore = SYSTEM.getProcessCpuTime();
             long before = System.nanoTime();
-            Tape.play(new UnsafeBuffer(bytes), core.sequence(), feeding.records());
+            Tape.play(bytes, core.sequence(), feeding.records());
             feeding.finish().run();
             if (measured) {
                 nanos += System.nanoTime() - before;
                 cpuNanos += SYSTEM.getProcessCpuTime() - cpuBefore;
             }
-            IoUtil.unmap(bytes);
-        }
+        });
         return new Result(nanos, cpuNanos, fills, core.chain());
     }
 

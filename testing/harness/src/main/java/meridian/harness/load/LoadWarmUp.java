@@ -53,6 +53,7 @@ final class LoadWarmUp {
             0.3,
             1.0,
             null,
+            0,
             0);
     private static final Workload WORKLOAD = new Workload(
             "rehearsal",

@@ -29,6 +29,7 @@ public record Report(
         long rejected,
         long fills,
         long liquidations,
+        Map<String, Long> withdrawals,
         long sessionsConnected,
         long audienceConnected,
         int replicas,

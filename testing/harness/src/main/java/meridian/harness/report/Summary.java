@@ -32,6 +32,9 @@ public final class Summary {
                 "Books         %,d resting orders at the end; a sweep crossed %.2f levels%n",
                 traffic.restingOrders(), traffic.sweepLevels());
         out.format("Rejections    %s%n", list(traffic.rejections()));
+        if (!report.withdrawals().isEmpty()) {
+            out.format("Withdrawals   %s%n", list(report.withdrawals()));
+        }
         out.format("Disconnected  %s%n", list(traffic.disconnections()));
         out.format("Cores         %s%n", list(report.cpuCores()));
         out.format(

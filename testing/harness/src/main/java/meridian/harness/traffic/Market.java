@@ -8,6 +8,8 @@ public final class Market {
     public static final int OPERATOR_SESSION = 1;
     public static final int PRICE_FEED_SESSION = 2;
     public static final int CLEARING_SESSIONS = 4;
+    /** It is opened only for a workload with withdrawals. */
+    public static final int CUSTODY_SESSION = 100;
 
     static final int MARGIN_ASSET = 1;
     /** Not the margin asset, so that an account without margin to spare can still trade spot. */

@@ -66,6 +66,9 @@ public final class Opening {
         for (int index = 0; index < Market.CLEARING_SESSIONS; index++) {
             openSession(Market.clearingSessionId(index), SessionKind.Clearing, 0, false);
         }
+        if (workload.hasWithdrawals()) {
+            openSession(Market.CUSTODY_SESSION, SessionKind.Operator, 0, false);
+        }
         OfflinePositions offline = new OfflinePositions(workload);
         for (int accountId = 1; accountId <= workload.accounts(); accountId++) {
             expect(operator.openAccount(accountId, Market.clearingSessionId(accountId), MAX_OPEN_ORDERS, MAX_ICEBERGS));

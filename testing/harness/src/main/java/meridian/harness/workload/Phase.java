@@ -22,7 +22,9 @@ public record Phase(
         double makerShare,
         Double restingShare,
         Crowd crowd,
-        long tick) {
+        long tick,
+        double withdrawalsPerS) {
+    private static final int MAX_WITHDRAWALS_PER_S = 10_000;
 
     public enum Arrivals {
         POISSON,
@@ -45,6 +47,9 @@ public record Phase(
         require(sweepLevels >= 0, "sweep_levels cannot be negative");
         require(priceMovePct > -100, "price_move_pct must be above -100");
         require(reconnectsPerS >= 0, "reconnects_per_s cannot be negative");
+        require(
+                withdrawalsPerS >= 0 && withdrawalsPerS <= MAX_WITHDRAWALS_PER_S,
+                "withdrawals_per_s must be from 0 to " + MAX_WITHDRAWALS_PER_S);
         require(isShare(resendShare), "resend_share must be from 0 to 1");
         require(isShare(invalidShare), "invalid_share must be from 0 to 1");
         require(isShare(slowReaderShare), "slow_reader_share must be from 0 to 1");
@@ -86,7 +91,8 @@ public record Phase(
                 hasMakers ? makerShare : 0,
                 restingShare,
                 crowd,
-                tick);
+                tick,
+                withdrawalsPerS);
     }
 
     public long nanos() {

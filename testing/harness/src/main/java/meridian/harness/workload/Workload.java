@@ -139,6 +139,10 @@ public record Workload(
                 .sum();
     }
 
+    public boolean hasWithdrawals() {
+        return phases.stream().anyMatch(phase -> phase.withdrawalsPerS() > 0);
+    }
+
     public boolean has(Fault.Action action) {
         return faults.stream().anyMatch(fault -> fault.action() == action);
     }

@@ -48,6 +48,7 @@ class BenchTest {
             invalid_share = 0.02
             reconnects_per_s = 2
             slow_reader_share = 0.1
+            withdrawals_per_s = 20
 
             [[fault]]
             at_s = 4
@@ -123,6 +124,7 @@ class BenchTest {
         assertThat(report.at("/latency_us/worst_second_p99").asLong()).isPositive();
         assertThat(report.at("/marketdata_lag_us/p99").asLong()).isPositive();
         assertThat(report.at("/dropcopy_lag_us/p99").asLong()).isPositive();
+        assertThat(report.at("/withdrawals/paid").asLong()).isBetween(100L, 200L);
         assertThat(report.get("audience_connected").asLong()).isEqualTo(8);
         assertThat(report.get("layout").asText()).isEqualTo("compact");
         assertThat(report.get("settings").fieldNames())

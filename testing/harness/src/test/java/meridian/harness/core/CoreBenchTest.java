@@ -63,6 +63,18 @@ class CoreBenchTest {
                 .isEqualTo(Traffic.record(FALL, data).chain());
     }
 
+    @Test
+    void listsTheDearestRecordsOfEachKindWithTheWithdrawalsAmongThem() throws Exception {
+        String toml = Miniatures.toml("withdrawals").replace("rate = 6000", "rate = 600");
+
+        Traffic.Summary traffic = Traffic.record(WorkloadFile.parse(toml), data);
+
+        // 19 s at 100 a second, and 5 s at 10.
+        assertThat(DearestRecords.of(data))
+                .containsPattern("(?m)^Withdraw +(1,[89]|2,0)\\d\\d .* ms at .* s$")
+                .contains("TICK", "Liquidate", HexFormat.of().toHexDigits(traffic.chain()));
+    }
+
     @ParameterizedTest
     @CsvSource({"cascade, 10", "makers, 0", "twice-the-peak, 150", "target, 900"})
     void aMiniatureOfEachLargeWorkloadIsValidTraffic(String name, long leastLiquidations) throws Exception {

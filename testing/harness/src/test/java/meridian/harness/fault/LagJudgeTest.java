@@ -111,6 +111,6 @@ class LagJudgeTest {
     private static Phase phase(double seconds, boolean measured) {
         Mix mix = new Mix(1, 0, 0, 0, 0, 0, 0);
         return new Phase(
-                seconds, 1, measured, Phase.Arrivals.POISSON, 0, 0, 0, 0, mix, 0, 0, 0, 0, 0, 0, 0, null, null, 0);
+                seconds, 1, measured, Phase.Arrivals.POISSON, 0, 0, 0, 0, mix, 0, 0, 0, 0, 0, 0, 0, null, null, 0, 0);
     }
 }

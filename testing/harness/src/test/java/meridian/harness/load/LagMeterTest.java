@@ -33,6 +33,7 @@ class LagMeterTest {
                 0,
                 null,
                 null,
+                0,
                 0);
         LagMeter meter = new LagMeter(NodeRole.DROPCOPY, new Timeline(List.of(phase)));
         meter.startTimeline(0);

@@ -126,6 +126,7 @@ class StopwatchTest {
                 0,
                 null,
                 null,
+                0,
                 0);
     }
 }
