@@ -151,6 +151,7 @@ public final class Core extends ExchangeView implements RecordHandler {
         if (misplacedSwitch != null) {
             misplacedSwitch.afterRecord();
         }
+        trading.cover().afterRecord();
         state.footprint.countHoldings();
         state.venue.finishRecord();
         state.touched.afterRecord();

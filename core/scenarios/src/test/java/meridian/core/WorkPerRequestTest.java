@@ -5,6 +5,7 @@ import static meridian.core.fixture.Exchange.DOLLARS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import meridian.core.fixture.Cores;
 import meridian.core.fixture.Crowd;
@@ -12,7 +13,6 @@ import meridian.core.fixture.Sender;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A burst of cheap requests must not make the core visit the same records again and again. The work is counted, not timed. */
 class WorkPerRequestTest {
@@ -53,9 +53,6 @@ class WorkPerRequestTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K37: the cover must be exact, so it needs every bankrupt account",
-            withExceptions = AssertionError.class)
     void notEvenTheFirstAfterAGapDoes() {
         for (int account = 2; account <= 20_000; account++) {
             venue.trade(venue.open(account, 1_100), maker, 1, 100, PRICE);
@@ -63,6 +60,53 @@ class WorkPerRequestTest {
         send.index(1, PRICE / 2);
 
         assertThat(visitsIn(() -> send.withdraw(1, DOLLARS, 1))).isLessThan(10_000);
+    }
+
+    @Test
+    void norOneThatTheFundCanPayAfterEachPriceWhileManyAreBankrupt() {
+        send.fundInsurance(1_000_000_000);
+        for (int account = 2; account <= 20_000; account++) {
+            int session = venue.open(account, 2_200);
+            venue.trade(session, maker, 1, 100, PRICE);
+            venue.trade(session, maker, 2, 100, PRICE);
+        }
+        IntStream.range(0, 100).forEach(tick -> send.tick());
+
+        for (long price = PRICE / 2; price > PRICE / 2 - 5; price--) {
+            send.index(1, price);
+            assertThat(visitsIn(() -> send.withdraw(1, DOLLARS, 1))).isLessThan(1_000);
+            assertThat(venue.rejection()).isNull();
+        }
+    }
+
+    @Test
+    void norOneAfterASingleBookHasJumped() {
+        openIdlePositions();
+        IntStream.range(0, 100).forEach(tick -> send.tick());
+        send.index(1, PRICE * 3 / 2);
+
+        assertThat(visitsIn(() -> send.withdraw(1, DOLLARS, 1))).isLessThan(200 * BOOKS / 10);
+    }
+
+    @Test
+    void norOneAfterARushOfOrdersOnAVenueThatPaysOut() {
+        int[] sessions = IntStream.rangeClosed(2, 30_000)
+                .map(account -> venue.open(account, 1_100))
+                .toArray();
+        send.withdraw(1, DOLLARS, 1);
+        send.tick();
+
+        Arrays.stream(sessions).forEach(session -> venue.trade(session, maker, 1, 100, PRICE));
+
+        assertThat(visitsIn(() -> send.withdraw(1, DOLLARS, 1))).isLessThan(5_000);
+    }
+
+    @Test
+    void aRushOnAVenueThatPaysNothingOutLeavesTheCoverAlone() {
+        IntStream.rangeClosed(2, 10_000).forEach(account -> venue.open(account, 1_100));
+
+        assertThat(visitsIn(send::tick)).isZero();
+        assertThat(visitsIn(send::tick)).isPositive();
     }
 
     @Test

@@ -211,7 +211,7 @@ public final class Corrections {
                 return breach.of(RejectReason.InsufficientFunds, asset, state.assets.fees(asset), costs[asset]);
             }
         }
-        return cover.amount() < costs[MARGIN_ASSET] ? RejectReason.VenueShortfall : null;
+        return cover.isAtLeast(costs[MARGIN_ASSET]) ? null : RejectReason.VenueShortfall;
     }
 
     private void remember(int sender, long number, Transfer correction) {

@@ -302,7 +302,7 @@ public final class Treasury {
         if (fees && amount > state.assets.fees(asset)) {
             return breach.of(RejectReason.InsufficientFunds, state.assets.fees(asset), amount);
         }
-        if (cover.amount() < (fees && asset == Assets.MARGIN_ASSET ? amount : 0)) {
+        if (!cover.isAtLeast(fees && asset == Assets.MARGIN_ASSET ? amount : 0)) {
             return RejectReason.VenueShortfall;
         }
         if (fees) {

@@ -213,14 +213,27 @@ public final class Account extends Cursor {
 
     /** The most by which that estimate can be wrong now. */
     public long doubt(Drift drift) {
-        return doubt(drift, 0);
-    }
-
-    /** The same, once the marks have drifted this much further. */
-    public long doubt(Drift drift, long moreParts) {
-        long parts = age(drift) + moreParts;
+        long parts = age(drift);
         boolean bounded = parts <= Drift.LIMIT && get(SENSITIVITY) < SENSITIVITY.ones();
         return bounded ? get(SENSITIVITY) * (parts + 2) : Long.MAX_VALUE;
+    }
+
+    /** How much further the marks can drift before that doubt is this large. It may be negative. */
+    public long reach(Drift drift, long amount) {
+        long sensitivity = get(SENSITIVITY);
+        boolean bounded = amount > 0 && sensitivity > 0 && sensitivity < SENSITIVITY.ones();
+        return bounded ? Math.min(Drift.LIMIT, amount / sensitivity - 2) - age(drift) : 0;
+    }
+
+    /**
+     * The drift's lead up to which its cross pool surely has equity, given its cash less this estimate. Unlike {@link #doubt}, it holds at any age.
+     * The estimate's margin is wrong by at most its swing, and its profit by the swing for each time that a mark has moved by itself.
+     */
+    public long solventUntil(long surplus) {
+        long sensitivity = get(SENSITIVITY);
+        int doublings =
+                Long.numberOfLeadingZeros(sensitivity * (Drift.PARTS + 2)) - Long.numberOfLeadingZeros(surplus) - 1;
+        return surplus > 0 && sensitivity < SENSITIVITY.ones() ? get(LAP) + doublings * Drift.DOUBLING : 0;
     }
 
     /** How far the marks may have drifted since the estimate was exact. */
@@ -290,6 +303,11 @@ public final class Account extends Cursor {
     void setHoldingsBlock(long block) {
         set(HOLDINGS_BITS, Blocks.bits(block));
         set(HOLDINGS_LINE, Blocks.start(block) >> Blocks.SMALLEST_BITS);
+    }
+
+    /** Its rows of positions, and its balances outside the margin asset. */
+    public int holdings() {
+        return getInt(HOLDINGS);
     }
 
     int countHoldings(int change) {

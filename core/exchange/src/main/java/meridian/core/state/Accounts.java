@@ -9,7 +9,7 @@ import meridian.core.store.SummedSlabs;
 public final class Accounts extends DenseTable {
     public static final int MAX_ID = 999_999;
 
-    public static final int RENEWAL_WORDS = 3;
+    public static final int RENEWAL_WORDS = 4;
 
     public final Places places;
     /** What was learnt when the margin of each was last worked out. */

@@ -37,7 +37,6 @@ final class AccountsPrefetch {
         if (mayExist(account)) {
             accounts.want(account);
             accounts.renewals.wantWord(Accounts.RENEWAL_WORDS * account);
-            accounts.renewals.wantWord(Accounts.RENEWAL_WORDS * (account + 1) - 1);
             balances.wantMarginRow(account);
         }
     }

@@ -15,7 +15,11 @@ public final class Drift {
     /** Up to here, the quarter that is added to each move makes up for their compounding. */
     public static final long LIMIT = PARTS / 4;
 
+    /** However far the drift goes, it takes more than this for a mark to double, or to move with its funding by as much. */
+    static final long DOUBLING = PARTS * 3 / 4;
+
     private static final long LONGEST_LAP = PARTS / 100;
+    private static final long LONGEST_MOVE = Long.SIZE * DOUBLING;
 
     private final Venue venue;
     private final Instruments instruments;
@@ -81,7 +85,7 @@ public final class Drift {
     /** @param move in millionths of a price unit */
     private void advance(Instrument perpetual, long move, long mark) {
         moves += move == 0 ? 0 : 1;
-        long parts = Math.min(LIMIT, Arithmetic.floor(move, PARTS + PARTS / 4, mark * Arithmetic.MILLION)) + 1;
+        long parts = Math.min(LONGEST_MOVE, Arithmetic.floor(move, PARTS + PARTS / 4, mark * Arithmetic.MILLION)) + 1;
         perpetual.setDrift(Math.max(perpetual.drift(), lap()) + parts);
         venue.setDrift(lap(), Math.max(lead(), perpetual.drift()));
     }

@@ -212,6 +212,11 @@ public final class Footprint extends DenseTable {
         return room() / 4_096;
     }
 
+    /** The cover's copies of positions come out of that fifth too. */
+    public long bytesForStakes() {
+        return room() / 32;
+    }
+
     public void countTags() {
         raise(MOST_TAGS, state.tags.count());
     }

@@ -272,6 +272,12 @@ public final class Instrument extends Terms {
         return size != 0 && isOpen() && !reprieved && hasLiveIndex(nowNanos);
     }
 
+    /** What a position is worth at the mark, less the funding that it owes, and before its cost. */
+    public long worth(long size, long paidFundingIndex) {
+        long rise = fundingIndex() - paidFundingIndex;
+        return down(referencePrice(), size) - (rise == 0 ? 0 : fundingOwed(size, rise));
+    }
+
     /** In millionths of a price unit. */
     public long fundingIndex() {
         return fundingIndex;

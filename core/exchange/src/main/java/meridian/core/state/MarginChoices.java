@@ -61,6 +61,7 @@ public final class MarginChoices extends KeyedTable {
 
     private final State state;
     private final Account owner;
+    private final AccountSet isolating;
     private int limits;
 
     MarginChoices(Store store, State state) {
@@ -68,6 +69,7 @@ public final class MarginChoices extends KeyedTable {
         stirred = new StirredPools(this, state.looseEnds);
         this.state = state;
         this.owner = new Account(state.accounts);
+        isolating = new AccountSet(store);
         allocate(NONE);
         state.passing.add(this, OWN, RESERVE);
     }
@@ -147,6 +149,18 @@ public final class MarginChoices extends KeyedTable {
     /** Only while the account has nothing on that book. */
     public void setIsolated(int row, boolean isolated) {
         set(row, ISOLATED, isolated);
+        noteIfIsolated(row);
+    }
+
+    private void noteIfIsolated(int row) {
+        if (isIsolated(row)) {
+            isolating.add(account(row));
+        }
+    }
+
+    /** Whether it may have an isolated pool. Copies can differ in that, so it must not reach an output. */
+    public boolean hasIsolated(Account account) {
+        return account.choosesMargin() && isolating.contains(account.id());
     }
 
     public void setLeverage(int row, int leverage) {
@@ -299,6 +313,7 @@ public final class MarginChoices extends KeyedTable {
     @Override
     protected void derive(int row) {
         owner.moveTo(account(row)).setChoosesMargin();
+        noteIfIsolated(row);
         add(rowOf(account(row), USUAL), ALL_MARGINS, margin(row));
         limits += is(row, BARRED_FROM) ? 1 : 0;
     }

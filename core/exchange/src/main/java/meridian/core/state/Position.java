@@ -113,7 +113,7 @@ public final class Position extends AccountCursor {
     }
 
     public long unrealised(Instrument perpetual) {
-        return perpetual.down(perpetual.referencePrice(), size()) - cost() - fundingOwed(perpetual);
+        return perpetual.worth(size(), paidFundingIndex()) - cost();
     }
 
     public void addOpen(BookSide side, long change, boolean reduceOnly) {

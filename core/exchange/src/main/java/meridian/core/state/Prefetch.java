@@ -225,11 +225,11 @@ public final class Prefetch {
         return fetched;
     }
 
-    /** For those of 64 accounts that have a bit: what an estimate of margin reads. */
-    public void beforeEstimating(int firstAccount, long bits) {
-        for (long left = bits; left != 0; left &= left - 1) {
-            accounts.want(firstAccount + Long.numberOfTrailingZeros(left));
-            holdings.expectMargin(firstAccount + Long.numberOfTrailingZeros(left));
+    /** For up to 64 accounts: what an estimate of margin reads. */
+    public void beforeEstimating(Numbers ids) {
+        for (int index = 0; index < ids.size; index++) {
+            accounts.want(ids.values[index]);
+            holdings.expectMargin(ids.values[index]);
         }
         wanted.fetch();
         holdings.findMargins();
@@ -237,10 +237,10 @@ public final class Prefetch {
     }
 
     /** Likewise, what the exact figures read. */
-    public void beforeValuing(int firstAccount, long bits) {
-        for (long left = bits; left != 0; left &= left - 1) {
-            valued.want(firstAccount + Long.numberOfTrailingZeros(left));
-            valued.expect(firstAccount + Long.numberOfTrailingZeros(left));
+    public void beforeValuing(Numbers ids) {
+        for (int index = 0; index < ids.size; index++) {
+            valued.want(ids.values[index]);
+            valued.expect(ids.values[index]);
         }
         wanted.fetch();
         valued.findBuckets();

@@ -42,7 +42,7 @@ public final class State {
     public final StreamEnds responseEnds = store.add(StreamEnds.named("responseEnds", store, timelines));
     public final RequestEnds requestEnds = store.add(new RequestEnds(this));
     public final StreamEnds feedEnds = store.add(StreamEnds.named("feedEnds", store, timelines));
-    public final ChangedAccounts changed = new ChangedAccounts(store);
+    public final ChangedAccounts changed = new ChangedAccounts();
     public final TouchedAccounts touched = new TouchedAccounts();
     final HoldingIndex holdings = new HoldingIndex(store, accounts);
     public final Balances balances = store.add(new Balances(store, accounts, holdings, assets, changed, touched));

@@ -37,6 +37,17 @@ public final class Places {
         return byAccount.getInt(account);
     }
 
+    /** For reading ahead: the step before {@link #wantOf}. */
+    public void want(int account) {
+        byAccount.wantWord(account / 2);
+    }
+
+    /** Returns its place, unchecked. */
+    public int wantOf(int account) {
+        accounts.wantWord(peek(account) / 2);
+        return peek(account);
+    }
+
     public int accountAt(int place) {
         return accounts.getInt(place);
     }

@@ -19,6 +19,11 @@ public final class RowLists {
         return ends.getInt(2 * list + 1);
     }
 
+    /** Is {@code NONE} for the last. */
+    public int after(int row) {
+        return links.getInt(2 * row + 1);
+    }
+
     /** See {@link Slabs#wantWordIf}. */
     public void wantIf(int isWanted, int row) {
         links.wantWordIf(isWanted, row);

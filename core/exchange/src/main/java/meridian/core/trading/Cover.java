@@ -2,90 +2,149 @@ package meridian.core.trading;
 
 import static meridian.core.state.Assets.MARGIN_ASSET;
 
-import java.util.function.Consumer;
 import meridian.core.state.Account;
-import meridian.core.state.AccountSet;
-import meridian.core.state.Arithmetic;
+import meridian.core.state.Accounts;
 import meridian.core.state.Drift;
 import meridian.core.state.State;
 import meridian.core.store.Places;
-import meridian.core.store.SummedSlabs;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The fund and the fees, less what bankrupt accounts will cost them.
  *
- * <p>A jump in a mark bankrupts accounts without touching them. So each has a <i>limit</i>, which is how far the {@link Drift} can
- * lead before its deficit may differ from when it was last examined. It is examined again when that is passed, or it has changed.
- * Each tick sees to some of those, so that a withdrawal finds few left. None of this shows in an output.
+ * <p>An answer needs the {@link Deficits} to be up to date, and their bounds to be close enough for the question. Records and ticks do
+ * most of that work in small pieces, so that a withdrawal finds little left. None of this shows in an output.
  */
 public final class Cover {
-    private static final long SHORTEST_ESTIMATED_PARTS = Drift.PARTS / 64;
+    /** Their rows are then still in the caches, and a maker that changes all the time is seldom examined. */
+    private static final int MOST_CHANGED = 2_048;
+
+    /** After the last question. */
+    private static final long KEEPS_UP_NANOS = 3_600_000_000_000L;
+
+    private static final int RECORDS_PER_TICK_OF_A_RUSH = 25_000;
+
     private static final long FORESIGHT_PARTS = Drift.PARTS / 200;
     /** Accounts and positions together. */
     private static final int VISITS_PER_TICK = 8_000;
-    /** The most by which rounding can change what one position is worth. */
-    private static final int ROUNDING_ATOMS = 4;
 
-    private static final long NEVER = 0;
+    /** So an account is idle after five to ten seconds without a change. */
+    private static final int IDLE_WORDS_PER_TICK = Accounts.MAX_ID / Long.SIZE / 50;
 
-    private final Consumer<Totals> examinePool = this::examinePool;
+    private static final int PAGES_PER_TICK = 500;
+
     private final State state;
     private final Margin margin;
-    private final Account account;
-    private final Places places;
-    private final SummedSlabs limitsByPlace;
-    /** For the 64 IDs of each word of an {@link AccountSet}. */
-    private final SummedSlabs lowestLimits;
+    private final Deficits deficits;
+    private final IntArrayList doubtful = new IntArrayList();
 
-    private final SummedSlabs deficitsByPlace;
-    private long deficits;
+    /** So many changed accounts are from a rush. */
+    private int leftToTicks;
+
+    private long keepsUpUntilNanos;
+    private long tickSequence;
     private long moves;
     private int nextWord;
-
-    // Of the account that is being examined.
-    private long nextLimit;
-    private long deficit;
+    private int nextIdleWord;
+    private int nextList;
 
     Cover(State state, Margin margin) {
         this.state = state;
         this.margin = margin;
-        this.account = new Account(state.accounts);
-        this.places = state.accounts.places;
-        this.limitsByPlace = new SummedSlabs(state.store);
-        this.lowestLimits = new SummedSlabs(state.store);
-        this.deficitsByPlace = new SummedSlabs(state.store);
+        this.deficits = new Deficits(state, margin);
     }
 
-    public long amount() {
-        long lead = moves == state.drift.moves() ? NEVER : state.drift.ofMarksAlone(state.drift.lead());
-        moves = state.drift.moves();
-        for (int word = 0; word < words(); word++) {
-            examineDue(word, lead);
+    public boolean isAtLeast(long amount) {
+        long bearable = reserves(state) - amount;
+        onQuestion();
+        for (int list = 0; deficits.least() <= bearable && bearable < deficits.most(); list++) {
+            findDoubtful(list);
+            while (!doubtful.isEmpty() && deficits.least() <= bearable && bearable < deficits.most()) {
+                examineSomeDoubtful();
+            }
         }
-        return reserves(state) - deficits;
+        return deficits.most() <= bearable;
     }
 
-    /** Without the fees. */
+    /** Without the fees. An exact figure can take longer than {@link #isAtLeast}. */
     public long ofFundAlone() {
-        return amount() - reserves(state) + state.venue.insuranceFund();
+        onQuestion();
+        for (int list = 0; deficits.least() != deficits.most(); list++) {
+            findDoubtful(list);
+            while (!doubtful.isEmpty()) {
+                examineSomeDoubtful();
+            }
+        }
+        return state.venue.checked().insuranceFund() - deficits.most();
     }
 
+    public void afterRecord() {
+        if (state.changed.size() - MOST_CHANGED >= leftToTicks) {
+            deficits.examineChanged(leftToTicks, Long.MAX_VALUE);
+        }
+    }
+
+    /** Keeping up with a rush takes about 7% of the core (journal/1820), which a venue that pays nothing out leaves to the orders. */
     void onTick() {
-        long lead = state.drift.ofMarksAlone(state.drift.lead()) + FORESIGHT_PARTS;
+        long records = state.venue.sequence() - tickSequence;
+        tickSequence += records;
+        if (records > RECORDS_PER_TICK_OF_A_RUSH && state.venue.nowNanos() > keepsUpUntilNanos) {
+            leftToTicks = Integer.MAX_VALUE;
+            return;
+        }
         long mostVisits = state.visits + VISITS_PER_TICK;
+        deficits.examineChanged(0, mostVisits);
+        leftToTicks = state.changed.size();
+        examineNearlyDue(mostVisits);
+        examineIdle(mostVisits);
+        examineDoubtful(mostVisits);
+    }
+
+    private void examineNearlyDue(long mostVisits) {
+        long lead = state.drift.lead();
         for (int left = words(); left > 0 && state.visits < mostVisits; left--) {
-            examineDue(nextWord, lead);
+            gatherDue(nextWord, lead + Deficits.SAFE_PARTS / 2, lead + FORESIGHT_PARTS);
             nextWord = (nextWord + 1) % words();
         }
+        deficits.finish();
     }
 
-    /** For a state that has just been loaded, which has neither limits nor estimates of margin. */
+    private void examineIdle(long mostVisits) {
+        for (int left = IDLE_WORDS_PER_TICK; left > 0 && state.visits < mostVisits; left--) {
+            gather(nextIdleWord, deficits.watched.takeIdle(nextIdleWord));
+            nextIdleWord = (nextIdleWord + 1) % (Accounts.MAX_ID / Long.SIZE + 1);
+        }
+        deficits.finish();
+    }
+
+    private void examineDoubtful(long mostVisits) {
+        long mostPages = deficits.stakes.pagesSearched + PAGES_PER_TICK;
+        for (int left = Stakes.LISTS;
+                left > 0 && deficits.stakes.pagesSearched < mostPages && state.visits < mostVisits;
+                left--) {
+            deficits.stakes.addUp(nextList);
+            if (deficits.most() > reserves(state) / 2) {
+                findDoubtful(nextList);
+                while (!doubtful.isEmpty() && state.visits < mostVisits) {
+                    examineSomeDoubtful();
+                }
+            }
+            nextList = (nextList + 1) % Stakes.LISTS;
+        }
+    }
+
+    /** For a state that has just been loaded, which has no estimates of margin. */
     public void examineAll() {
+        Account account = new Account(state.accounts);
+        Places places = state.accounts.places;
         for (int place = 1; place <= places.count(); place++) {
             margin.renew(account.moveTo(places.accountAt(place)));
-            state.changed.add(account);
         }
-        amount();
+        for (int place = 1; place <= places.count(); place++) {
+            deficits.add(places.accountAt(place));
+        }
+        deficits.finish();
+        catchUp();
     }
 
     /** The same figure from a visit to every account, for audits. */
@@ -110,95 +169,46 @@ public final class Cover {
         return state.accounts.highestRow() / Long.SIZE + 1;
     }
 
-    private void examineDue(int word, long lead) {
-        long lowest = lowestLimits.getLong(word);
-        long due = state.changed.word(word);
-        if (lowest != NEVER && lowest < lead) {
-            lowest = NEVER;
-            for (int id = word * Long.SIZE; id < (word + 1) * Long.SIZE; id++) {
-                long limit = limitsByPlace.getLong(places.of(id));
-                boolean passed = limit != NEVER && limit < lead;
-                due |= passed ? 1L << id : 0;
-                lowest = passed ? lowest : sooner(lowest, limit);
+    private void onQuestion() {
+        keepsUpUntilNanos = state.venue.nowNanos() + KEEPS_UP_NANOS;
+        catchUp();
+    }
+
+    private void catchUp() {
+        deficits.examineChanged(0, Long.MAX_VALUE);
+        leftToTicks = 0;
+        if (moves != state.drift.moves()) {
+            moves = state.drift.moves();
+            long lead = state.drift.lead();
+            for (int word = 0, words = words(); word < words; word++) {
+                gatherDue(word, lead, lead);
+            }
+            deficits.finish();
+            for (int list = 0; list < Stakes.LISTS; list++) {
+                deficits.stakes.addUp(list);
             }
         }
-        if (due != 0 || lowest != lowestLimits.getLong(word)) {
-            readAhead(word * Long.SIZE, due);
-            for (; due != 0; due &= due - 1) {
-                lowest = sooner(lowest, examine(word * Long.SIZE + Long.numberOfTrailingZeros(due)));
-            }
-            lowestLimits.setLong(word, lowest);
+    }
+
+    private void gatherDue(int word, long safeLead, long watchedLead) {
+        gather(word, deficits.safe.takeDue(word, safeLead) | deficits.watched.takeDue(word, watchedLead));
+    }
+
+    private void gather(int word, long bits) {
+        for (long left = bits; left != 0; left &= left - 1) {
+            deficits.add(word * Long.SIZE + Long.numberOfTrailingZeros(left));
         }
     }
 
-    private void readAhead(int firstId, long due) {
-        state.prefetch.beforeEstimating(firstId, due);
-        long doubtful = 0;
-        for (long left = due; left != 0; left &= left - 1) {
-            account.moveTo(firstId + Long.numberOfTrailingZeros(left));
-            boolean isClear = account.isFlat() || margin.surelyOutlasts(account, SHORTEST_ESTIMATED_PARTS);
-            doubtful |= isClear ? 0 : Long.lowestOneBit(left);
+    private void findDoubtful(int list) {
+        doubtful.clear();
+        deficits.stakes.findDoubtful(list, doubtful);
+    }
+
+    private void examineSomeDoubtful() {
+        for (int left = Deficits.GROUP; left > 0 && !doubtful.isEmpty(); left--) {
+            deficits.add(doubtful.removeAt(doubtful.size() - 1));
         }
-        state.prefetch.beforeValuing(firstId, doubtful);
-    }
-
-    private static long sooner(long limit, long other) {
-        return limit == NEVER || other == NEVER ? limit + other : Math.min(limit, other);
-    }
-
-    /** Returns its new limit. */
-    private long examine(int id) {
-        state.visits++;
-        state.changed.remove(account.moveTo(id));
-        nextLimit = NEVER;
-        deficit = 0;
-        if (account.isFlat()) {
-            deficit = Math.max(0, -state.balances.unheld(id, MARGIN_ASSET));
-        } else {
-            long parts = estimatedReach();
-            if (parts == 0) {
-                Totals exact = margin.renew(account);
-                parts = reach(exact);
-                deficit = Math.max(0, -exact.equity());
-            }
-            nextLimit = limitAfter(parts);
-        }
-        if (account.choosesMargin()) {
-            margin.isolated.forEach(id, examinePool);
-        }
-        int place = places.of(id);
-        limitsByPlace.setLong(place, nextLimit);
-        deficits += deficit - deficitsByPlace.getLong(place);
-        deficitsByPlace.setLong(place, deficit);
-        return nextLimit;
-    }
-
-    private void examinePool(Totals isolated) {
-        deficit += Math.max(0, -isolated.equity());
-        nextLimit = sooner(nextLimit, limitAfter(reach(isolated)));
-    }
-
-    private long limitAfter(long parts) {
-        return state.drift.ofMarksAlone(state.drift.lap()) + parts;
-    }
-
-    /** Is 0 if the estimate of its margin promises too little. It visits no position. */
-    private long estimatedReach() {
-        for (long parts = Drift.LIMIT; parts >= SHORTEST_ESTIMATED_PARTS; parts /= 2) {
-            if (margin.surelyOutlasts(account, parts)) {
-                return parts;
-            }
-        }
-        return 0;
-    }
-
-    /** How far the marks can drift without bankrupting it. */
-    private static long reach(Totals exact) {
-        long spare = exact.equity() - (long) ROUNDING_ATOMS * exact.positions();
-        return spare <= 0
-                ? 0
-                : spare >= exact.gross()
-                        ? Drift.LIMIT
-                        : Math.min(Drift.LIMIT, Arithmetic.floor(spare, Drift.PARTS, exact.gross()));
+        deficits.finish();
     }
 }

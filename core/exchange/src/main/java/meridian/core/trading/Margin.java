@@ -181,9 +181,15 @@ public final class Margin {
                 : Math.max(0, -renew(account).equity());
     }
 
-    /** Whether it would cover its initial margin, untouched, however the marks drift by this many parts. It may say no wrongly. */
-    boolean surelyOutlasts(Account account, long parts) {
-        return surplus(account, cash(account.id())) > account.doubt(drift, parts);
+    /** How far the marks can drift before its cross pool, untouched, may be bankrupt. It visits no position, and may say too little. */
+    long estimatedReach(Account account) {
+        return account.reach(drift, Math.addExact(cash(account.id()), renewals.profit(account)));
+    }
+
+    /** The drift's lead up to which its cross pool, untouched, surely is not bankrupt. It visits no position. */
+    long solventUntil(Account account) {
+        long cash = cash(account.id());
+        return account.isFlat() ? (cash < 0 ? 0 : Long.MAX_VALUE) : account.solventUntil(surplus(account, cash));
     }
 
     /** Whether it has an exposure on a book whose index is not trusted. */
@@ -259,6 +265,7 @@ public final class Margin {
         long moreUnrealised = perpetual.down(mark, size) - perpetual.down(mark, sizeBefore) - moreCost + funding;
         ticket.account.addRequirement(
                 moreMargin - moreUnrealised, Math.abs(moreMargin) + perpetual.up(mark, quantity), 1);
+        renewals.addProfit(ticket.account, moreUnrealised);
     }
 
     private long cash(int account) {
@@ -286,9 +293,12 @@ public final class Margin {
         exact(account.id());
         long requirement = Math.subtractExact(totals.initial(), totals.unrealised());
         invariant(Math.abs(surplus(account, requirement)) <= account.doubt(drift), "an estimate is within its doubt");
+        invariant(
+                Math.abs(totals.unrealised() - renewals.profit(account)) <= account.doubt(drift),
+                "an estimate of profit is within its doubt");
         account.clearRequirement(drift);
         account.addRequirement(requirement, totals.initial() + totals.gross(), totals.positions());
-        renewals.note(account, totals.initial() - totals.maintenance());
+        renewals.note(account, totals.initial() - totals.maintenance(), totals.unrealised());
         return totals;
     }
 }
