@@ -193,7 +193,7 @@ public final class Buckets extends Blocks {
     public void touchWhole(long block) {
         long sum = 0;
         for (int bucket = start(block); bucket < end(block); bucket += Words.PER_LINE) {
-            sum += peekLong(bucket);
+            sum = Loads.keep(sum, peekLong(bucket));
         }
         touched = sum;
     }

@@ -88,7 +88,7 @@ public class Slabs {
         int[] values = numbers.values;
         long sum = 0;
         for (int index = 0; index < numbers.size; index++) {
-            sum += peekLong(values[index] * stride);
+            sum = Loads.keep(sum, peekLong(values[index] * stride));
         }
         touched = sum;
     }
