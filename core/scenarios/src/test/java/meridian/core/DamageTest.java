@@ -32,7 +32,8 @@ class DamageTest {
         core.corrupt("login " + alice.session(), "credential0");
 
         assertThatThrownBy(() -> core.account(alice.account())).hasMessageContaining("balance 1/1");
-        assertThatThrownBy(() -> core.levels(SPOT, Side.Sell, 1)).isInstanceOf(DamagedStateException.class);
+        assertThatThrownBy(() -> core.forEachOrder(SPOT, Side.Sell, order -> {}))
+                .isInstanceOf(DamagedStateException.class);
         assertThatThrownBy(() -> core.session(alice.session())).isInstanceOf(DamagedStateException.class);
     }
 

@@ -5,13 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.stream.Stream;
 import meridian.core.fixture.Exchange;
+import meridian.core.fixture.Trader;
 import meridian.core.state.Instrument;
 import meridian.core.state.State;
 import meridian.core.state.Terms;
+import meridian.core.store.Column;
+import meridian.core.store.Table;
+import meridian.core.view.LevelView;
 import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +50,35 @@ class DamagedCopiesTest {
             flip(state().footprint, field);
             scrub();
         }
+    }
+
+    /** Levels are listed without their orders, so it is the page of levels that must vouch for each figure. */
+    @Test
+    void aFlippedBitInAPageOfLevelsReachesNoQuery() throws ReflectiveOperationException {
+        Trader seller = exchange.trader(SPOT, 1_000);
+        seller.sells(5).at(100);
+        seller.sells(5).at(200);
+        Field levels = State.class.getDeclaredField("levels");
+        levels.setAccessible(true);
+        Table pages = (Table) levels.get(state());
+        Method damage = Table.class.getDeclaredMethod("damage", int.class, Column.class);
+        damage.setAccessible(true);
+        int noticed = 0;
+
+        for (int page = 1; page <= pages.highestRow(); page++) {
+            for (Column column : pages.columns()) {
+                damage.invoke(pages, page, column);
+                try {
+                    assertThat(core.levels(SPOT, Side.Sell, 9))
+                            .containsExactly(new LevelView(100, 5), new LevelView(200, 5));
+                } catch (DamagedStateException expected) {
+                    noticed++;
+                }
+                damage.invoke(pages, page, column);
+            }
+        }
+
+        assertThat(noticed).isGreaterThanOrEqualTo(2 * pages.columns().size());
     }
 
     private void scrub() {

@@ -5,6 +5,7 @@ import static meridian.core.store.Table.NONE;
 
 import java.util.function.Consumer;
 import meridian.protocol.sbe.Side;
+import org.agrona.collections.LongLongConsumer;
 
 /** Resting orders in price-time priority. An order is returned as its row, for the caller's cursor to check. */
 public final class Books {
@@ -53,6 +54,15 @@ public final class Books {
             next = levels.behind(next);
         }
         return shown;
+    }
+
+    /** The best levels' prices and shown totals. It reads no order, since each would be a wait for memory (journal/1850). */
+    public void forEachLevel(BookSide side, int most, LongLongConsumer visitor) {
+        int next = side.bestLevel();
+        for (int seen = 0; next != NONE && seen < most; seen++, next = levelBehind(side, next)) {
+            long quantity = level.moveTo(next).quantity();
+            visitor.accept(side.price(levels.rung(next)), quantity);
+        }
     }
 
     /** Puts an order at the back of its level, just before the feed says so. Returns the level's new quantity. */

@@ -16,7 +16,6 @@ import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.Logins;
 import meridian.core.state.MarginChoices;
-import meridian.core.state.Order;
 import meridian.core.state.Position;
 import meridian.core.state.Session;
 import meridian.core.state.State;
@@ -27,6 +26,7 @@ import meridian.core.trading.MarginRates;
 import meridian.core.trading.Totals;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.Side;
+import org.agrona.collections.LongLongConsumer;
 
 /**
  * Questions that change nothing. Each checks the records it reads and throws {@link meridian.core.DamagedStateException}
@@ -44,7 +44,6 @@ public abstract class ExchangeView {
     private final Session session;
     private final Account account;
     private final Position position;
-    private final Order first;
 
     protected ExchangeView(State state, Margin margin) {
         this.state = state;
@@ -55,7 +54,6 @@ public abstract class ExchangeView {
         this.session = new Session(state.sessions);
         this.account = new Account(state.accounts);
         this.position = new Position(state.positions);
-        this.first = new Order(state.orders);
     }
 
     public final ControlView control() {
@@ -430,13 +428,17 @@ public abstract class ExchangeView {
 
     /** The best levels of one side of a book, best first. */
     public final List<LevelView> levels(int instrumentId, Side side, int maxLevels) {
-        Instrument instrument = state.instruments.find(instrumentId);
         List<LevelView> levels = new ArrayList<>();
-        int row = instrument == null ? NONE : state.books.first(instrument.side(side));
-        for (; row != NONE && levels.size() < maxLevels; row = state.books.firstBehindLevelOf(first)) {
-            levels.add(new LevelView(first.moveTo(row).price(), state.books.levelQuantity(first)));
-        }
+        forEachLevel(instrumentId, side, maxLevels, (price, quantity) -> levels.add(new LevelView(price, quantity)));
         return levels;
+    }
+
+    /** The same, for a reader of thousands. The visitor is given a price and a quantity. */
+    public final void forEachLevel(int instrumentId, Side side, int maxLevels, LongLongConsumer visitor) {
+        Instrument instrument = state.instruments.find(instrumentId);
+        if (instrument != null) {
+            state.books.forEachLevel(instrument.side(side), maxLevels, visitor);
+        }
     }
 
     /** Visits every account, and for the margin asset every position. */
