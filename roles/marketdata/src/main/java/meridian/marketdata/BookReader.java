@@ -1,9 +1,7 @@
 package meridian.marketdata;
 
-import java.util.List;
 import meridian.core.Core;
 import meridian.core.view.InstrumentView;
-import meridian.core.view.LevelView;
 import meridian.delivery.topics.BookRange;
 import meridian.protocol.Channel;
 import meridian.protocol.sbe.Side;
@@ -65,11 +63,12 @@ final class BookReader {
     }
 
     private boolean readLevels(Core core, BookRange range) {
-        List<LevelView> levels = core.levels(range.instrumentId(), range.side(), FEW_LEVELS + 1);
-        if (levels.size() > FEW_LEVELS) {
+        core.forEachLevel(
+                range.instrumentId(), range.side(), FEW_LEVELS + 1, (price, quantity) -> add(0, price, quantity));
+        if (entries.size() > 3 * FEW_LEVELS) {
+            entries.clear();
             return false;
         }
-        levels.forEach(level -> add(0, level.price(), level.quantity()));
         return true;
     }
 

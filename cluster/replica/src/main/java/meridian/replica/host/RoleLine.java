@@ -18,6 +18,9 @@ public final class RoleLine {
     private volatile boolean takesUncertified;
     private volatile boolean isAhead;
 
+    /** Belongs to the {@link LookBudget}. */
+    long lookedNanos;
+
     RoleLine(Standing standing, OutputRing ring, Network roleThread) {
         this.standing = standing;
         this.ring = ring;
@@ -29,13 +32,13 @@ public final class RoleLine {
     }
 
     /** For the core's thread, like {@link #takeOneLook}. */
-    public boolean hasLooks() {
+    boolean hasLooks() {
         Looks<Core> open = looks;
         return open != null && open.hasQuestions();
     }
 
     /** False if none was waiting. */
-    public boolean takeOneLook(Core core) {
+    boolean takeOneLook(Core core) {
         Looks<Core> open = looks;
         if (open == null || !open.takeOne(core, core.sequence(), core.timeNanos())) {
             return false;
