@@ -5,3 +5,25 @@
 `target.toml` has 120,000 sessions and a million accounts, and does not fit on one machine.
 
 1. Admission now waits for the slowest witness ([1680](1680-admission-waits-for-the-spare-witness.md)). What does that cost the target, and does the loss of a zone now take under 2 s? If not, which step is late? Do five witnesses carry more than three?
+
+## 1. Before the work on speed
+
+The build was d617d6c8e with the marks on the order path. The venue had 35 virtual Zen 4 machines with 178 processors, and 41 more with three each made the load. The hosts withheld 10 to 14 of the venue's processors.
+The leader's zone was cut off from outside. **Both runs failed,** on lateness and on their marks. No answer was wrong, lost or repeated. Rates are in thousands a second, and times in ms.
+
+| Witnesses | Executed in the fall | Without the zone | The fall's p50, p99 | Worst wait | Late outcomes | Liquidation's p50, p99 |
+|---|---|---|---|---|---|---|
+| Three | 358 | 581 | 63, 930 | 2,867 | 5,058 | 1,537, 3,353 |
+| Five, and the risk replicas take the snapshots | 448 | 440 | 135, 909 | 2,900 | 7,277 | 855, 3,226 |
+
+**The slowest witness sets the pace, and machines of one kind differ by a factor of 1.6.** In the first run the quickest witness ran for 70% of the time, at 1.3 to 1.5 µs a record. Another needed 2.3 µs, and the host of the third withheld two to four of its eight processors.
+Once the cut had taken the slow one, the venue executed 581,000. Timing each machine for ten seconds beforehand had not shown which would be slow.
+
+**Five witnesses move the loss, and do not end it.** The fall gained a quarter, since one of five may fall behind, and it did, by 5.9 million records. But a zone then holds two of them, so the venue needs all three that are left, and one of those lost up to six processors.
+
+**The lost zone no longer costs 7 to 19 s, but it still costs 2.9.** The sequence went on after about half a second. The late orders were those of the 40,300 sessions that had to move, and they waited 1.8 s on average before a desk read them.
+Market data was up to 2.9 s behind, because front ends that had lost one replica sent their subscribers away.
+
+**The liquidating seconds are dear even with prompt risk replicas.** In seconds 9 to 12 the quickest replica needed 2.7 to 4 µs a record, and the venue sequenced 170,000 to 306,000.
+
+The sitting cost 75 processor-hours.
