@@ -790,6 +790,8 @@
   </sbe:message>
   <sbe:message name="RiskAlive" id="79" sinceVersion="3">
     <field name="seenTime" id="1" type="int64" description="The venue time of the state that the risk replica has just looked at"/>
+    <field name="stateTime" id="2" type="int64" sinceVersion="7" description="For the other risk replicas: the venue time of the state from which it would propose"/>
+    <field name="leads" id="3" type="Flag" sinceVersion="7" description="For the other risk replicas: it proposes at full pace, so that they need not"/>
   </sbe:message>
   <!-- From a witness, while a book has follow-up work. -->
   <sbe:message name="Proceed" id="86" sinceVersion="4">

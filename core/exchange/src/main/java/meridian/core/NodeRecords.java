@@ -109,7 +109,7 @@ final class NodeRecords {
             liquidations.onLiquidate(liquidate);
         } else if (input.isWhole(ProceedDecoder.TEMPLATE_ID, ProceedDecoder.BLOCK_LENGTH)) {
             followUps.onProceed();
-        } else if (input.isWhole(RiskAliveDecoder.TEMPLATE_ID, RiskAliveDecoder.BLOCK_LENGTH)) {
+        } else if (input.isWhole(RiskAliveDecoder.TEMPLATE_ID, RiskAliveDecoder.stateTimeEncodingOffset())) {
             state.riskWatch.onAlive(riskAlive.seenTime());
         } else if (input.isWhole(SnapshotMarkerDecoder.TEMPLATE_ID, SnapshotMarkerDecoder.BLOCK_LENGTH)) {
             admin.control().onSnapshotMarker(marker);

@@ -58,7 +58,7 @@ final class Halt implements RecordHandler {
 
     /** A risk replica speaks only of states that are certified. */
     private long seenByRisk(DirectBuffer payload, int offset, int length) {
-        if (length < Envelope.HEADER_BYTES + RiskAliveDecoder.BLOCK_LENGTH
+        if (length < Envelope.HEADER_BYTES + RiskAliveDecoder.stateTimeEncodingOffset()
                 || Envelope.templateId(payload, offset) != RiskAliveDecoder.TEMPLATE_ID) {
             return 0;
         }

@@ -58,6 +58,7 @@ import meridian.protocol.sbe.RequestsEndReportEncoder;
 import meridian.protocol.sbe.ReserveClearingNumberEncoder;
 import meridian.protocol.sbe.ResponseOfEncoder;
 import meridian.protocol.sbe.ReverseDepositEncoder;
+import meridian.protocol.sbe.RiskAliveEncoder;
 import meridian.protocol.sbe.SessionReportEncoder;
 import meridian.protocol.sbe.SetAccountTierEncoder;
 import meridian.protocol.sbe.SetBackstopEncoder;
@@ -290,6 +291,8 @@ public final class KnownVersions {
             .withState("similarTransfer.shape")
             // A liquidation that an operator has rejected.
             .withState("sparedAccount")
+            // The risk replica that leads.
+            .withFields(RiskAliveEncoder.TEMPLATE_ID, RiskAliveEncoder.stateTimeEncodingOffset())
             // An isolated position's own margin.
             .withState("marginChoice.own")
             .withState("marginChoice.reserve")
