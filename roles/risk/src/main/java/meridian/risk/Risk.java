@@ -9,6 +9,7 @@ import meridian.replica.serve.BookStates;
 import meridian.risk.liquidation.Heartbeat;
 import meridian.risk.liquidation.Liquidator;
 import meridian.risk.liquidation.Proposer;
+import meridian.stream.StreamPreview;
 
 /** The risk role: answers queries and proposes liquidations, both from the core's state. See docs/liquidation.md. */
 public final class Risk implements RoleFactory {
@@ -19,15 +20,27 @@ public final class Risk implements RoleFactory {
 
     @Override
     public Role open(ReplicaContext replica) {
-        Liquidator liquidator = new Liquidator(replica);
-        Heartbeat heartbeat = new Heartbeat(
-                Proposer.of(replica), liquidator, replica.node().clock().nanoTime());
+        StreamPreview stream = new StreamPreview(replica.node());
+        Proposer proposer = Proposer.of(replica, stream::read);
+        Liquidator liquidator = new Liquidator(proposer, replica.node());
+        Heartbeat heartbeat =
+                new Heartbeat(proposer, liquidator, replica.node().clock().nanoTime());
         return new RiskRole(
-                new QueryPort(replica), liquidator, heartbeat, new VenueWatch(replica), new BookStates(replica));
+                new QueryPort(replica),
+                liquidator,
+                heartbeat,
+                new VenueWatch(replica),
+                new BookStates(replica),
+                stream);
     }
 
     private record RiskRole(
-            QueryPort queries, Liquidator liquidator, Heartbeat heartbeat, VenueWatch watch, BookStates books)
+            QueryPort queries,
+            Liquidator liquidator,
+            Heartbeat heartbeat,
+            VenueWatch watch,
+            BookStates books,
+            StreamPreview stream)
             implements Role {
         @Override
         public int poll(long nowNanos) {
@@ -45,6 +58,7 @@ public final class Risk implements RoleFactory {
         @Override
         public void close() {
             queries.close();
+            stream.close();
         }
     }
 }

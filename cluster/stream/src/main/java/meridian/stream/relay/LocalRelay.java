@@ -35,6 +35,11 @@ public final class LocalRelay implements AutoCloseable {
         this.filesDueNanos = nowNanos;
     }
 
+    /** For a reader that has no link to it, and so reads no files. */
+    public static LocalRelay inMemoryOnly(Path directory) {
+        return new LocalRelay(directory, null, 0);
+    }
+
     /** If the relay has been still since the last call, looks whether it has been replaced. */
     public void upkeep() {
         beating = live != null && live.heartbeat() != heartbeat;

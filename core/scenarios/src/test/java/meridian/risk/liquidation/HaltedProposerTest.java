@@ -11,7 +11,7 @@ class HaltedProposerTest {
 
     @Test
     void aRiskReplicaProposesNothingWhileTradingIsHalted() {
-        Proposer proposer = Proposer.of(healthy(ReplicaContext.class));
+        Proposer proposer = Proposer.of(healthy(ReplicaContext.class), handler -> {});
         assertThat(proposer.hasRoom()).isTrue();
 
         haltedAt = 48_213;

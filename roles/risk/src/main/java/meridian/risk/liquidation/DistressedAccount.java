@@ -142,6 +142,10 @@ final class DistressedAccount {
         dueAtNanos = nowNanos + IGNORED_AFTER_NANOS;
     }
 
+    void postponeTo(long nanos) {
+        dueAtNanos = nanos;
+    }
+
     /** Ends the round. Only one that proposed something has cost the other replicas anything. */
     void rest(boolean briefly, boolean forOrders, int accountsInDistress, long nowNanos) {
         restsForOrders = forOrders;

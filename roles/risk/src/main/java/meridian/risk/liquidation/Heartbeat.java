@@ -1,16 +1,19 @@
 package meridian.risk.liquidation;
 
 import java.util.concurrent.TimeUnit;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.RiskAliveEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Tells the core how recent a state this replica has searched for distress. It comes from the same looks as a liquidation, and
- * takes the same way into the sequence, so whatever stops the one stops the other.
+ * takes the same way into the sequence, so whatever stops the one stops the other. It also tells the other risk replicas who has the {@link Lead}.
  */
 public final class Heartbeat {
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    /** A leader speaks only when it has news, so one whose core has stopped loses the lead. */
+    private static final long LEADING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Proposer proposer;
     private final UnsafeBuffer message =
@@ -18,18 +21,24 @@ public final class Heartbeat {
     private final RiskAliveEncoder alive =
             new RiskAliveEncoder().wrapAndApplyHeader(message, 0, new MessageHeaderEncoder());
     private final Liquidator liquidator;
-    private long dueNanos;
+    private long sentNanos;
+    private long toldStateNanos;
+    private boolean toldLeads;
 
     public Heartbeat(Proposer proposer, Liquidator liquidator, long nowNanos) {
         this.proposer = proposer;
         this.liquidator = liquidator;
-        dueNanos = nowNanos;
+        sentNanos = nowNanos - INTERVAL_NANOS;
     }
 
     public void poll(long nowNanos) {
-        if (nowNanos - dueNanos >= 0 && liquidator.seenNanos() != 0 && proposer.hasRoom()) {
-            dueNanos = nowNanos + INTERVAL_NANOS;
-            alive.seenTime(liquidator.seenNanos());
+        boolean hasNews = (liquidator.leads() || toldLeads) && liquidator.stateNanos() != toldStateNanos;
+        boolean isDue = nowNanos - sentNanos >= (hasNews ? LEADING_INTERVAL_NANOS : INTERVAL_NANOS);
+        if (isDue && liquidator.seenNanos() != 0 && proposer.hasRoom()) {
+            sentNanos = nowNanos;
+            toldStateNanos = liquidator.stateNanos();
+            toldLeads = liquidator.leads();
+            alive.seenTime(liquidator.seenNanos()).stateTime(toldStateNanos).leads(toldLeads ? Flag.Yes : Flag.No);
             proposer.propose(message);
         }
     }

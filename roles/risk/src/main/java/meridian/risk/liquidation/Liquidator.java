@@ -4,11 +4,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.core.trading.Liquidations;
 import meridian.platform.Admin;
-import meridian.replica.ReplicaContext;
+import meridian.platform.Node;
 
 /**
  * Finds accounts below their maintenance margin and proposes their liquidation. The core judges each proposal afresh,
- * so one that is late or made twice does no harm, and risk replicas need not know of each other.
+ * so one that is late or made twice does no harm. It does cost every replica time, so the liquidator looks {@link Ahead} for what has been proposed
+ * already, and leaves nearly all of the work to a replica that has the {@link Lead}.
  *
  * <p>It works on its own copy of the {@link Holdings}, so the core's thread only tells it what has changed. That is certified, which
  * matters because the core cannot check the ranking of counterparties.
@@ -27,6 +28,12 @@ public final class Liquidator {
     private static final int TURNS_PER_OTHER = 8;
     /** 96,000 a second, so that 25,000 accounts which one price has put under all have a turn within half a second. */
     private static final int MESSAGES_PER_STEP = 192;
+    /** While another leads. That is all that a quiet venue needs, and those whom the leader overlooks come to the front of the queue. */
+    private static final int MESSAGES_PER_YIELDING_STEP = 1;
+    /** After a proposal it goes on leading for so long, though the venue is not busy. */
+    private static final long LEADS_ON_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** A replica can catch up much faster than time passes. */
+    private static final long LONGEST_POSTPONEMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     /** Each lets the core look at a thousand accounts, and liquidate some hundreds. */
     private static final long ROLL_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
@@ -40,6 +47,8 @@ public final class Liquidator {
 
     private final Proposer proposer;
     private final Holdings holdings = new Holdings(this::onChanged, this::onLiquidated);
+    private final Lead lead;
+    private final Ahead ahead;
     private final NewsFeed feed;
     private final MarginWatch watch;
     private final DeleveragingQueues deleveraging;
@@ -55,20 +64,23 @@ public final class Liquidator {
     private long stepAtNanos;
     private long currentAtNanos;
     private long calledRollNanos;
+    private long proposedAtNanos;
     private int accounts;
     private int turns;
     private boolean hasWorkLeft;
     private int messagesLeft;
 
-    public Liquidator(ReplicaContext replica) {
-        this(Proposer.of(replica), replica.node().clock().nanoTime());
-        Admin admin = replica.node().admin();
+    public Liquidator(Proposer proposer, Node node) {
+        this(proposer, node.clock().nanoTime());
+        Admin admin = node.admin();
         admin.counter("liquidations_proposed", "Liquidations proposed by this replica", proposed::get);
         admin.gauge("accounts_distressed", "Accounts below their maintenance margin", distressedCount::get);
     }
 
     public Liquidator(Proposer proposer, long nowNanos) {
         this.proposer = proposer;
+        lead = new Lead(proposer.nodeId());
+        ahead = new Ahead(holdings, lead);
         watch = new MarginWatch(holdings, this::onDistress, this::forget, nowNanos);
         deleveraging = new DeleveragingQueues(holdings, nowNanos);
         takers = new Takers(holdings, distressed, this::awaitTurn);
@@ -78,6 +90,7 @@ public final class Liquidator {
         stepAtNanos = nowNanos;
         calledRollNanos = nowNanos;
         currentAtNanos = nowNanos;
+        proposedAtNanos = nowNanos - LEADS_ON_NANOS;
     }
 
     /** Returns the proposals sent. Looking does not count as work, so that an idle replica sleeps between steps. */
@@ -90,9 +103,10 @@ public final class Liquidator {
         stepAtNanos = nowNanos;
         long proposedBefore = proposed.get();
         feed.step(nowNanos, distressed.size() > 0);
+        lookAhead(nowNanos);
         callRoll(nowNanos);
         for (; steps > 0; steps--) {
-            messagesLeft = Math.min(0, messagesLeft) + MESSAGES_PER_STEP;
+            messagesLeft = Math.min(0, messagesLeft) + (lead.yields() ? MESSAGES_PER_YIELDING_STEP : MESSAGES_PER_STEP);
             watch.step(nowNanos);
             deleveraging.step(nowNanos);
             boolean reviewsAreLeft = proposer.hasRoom() && reviewSome(nowNanos);
@@ -111,6 +125,20 @@ public final class Liquidator {
 
     long seenNanos() {
         return watch.seenNanos();
+    }
+
+    long stateNanos() {
+        return watch.newsNanos();
+    }
+
+    boolean leads() {
+        return lead.leads();
+    }
+
+    private void lookAhead(long nowNanos) {
+        proposer.preview(ahead);
+        boolean hasReason = feed.isBusy() || nowNanos - proposedAtNanos < LEADS_ON_NANOS;
+        lead.decide(Math.max(ahead.newestNanos(), stateNanos()), hasReason && !proposer.isSlow());
     }
 
     private void callRoll(long nowNanos) {
@@ -176,7 +204,13 @@ public final class Liquidator {
             if (account == null) {
                 return false;
             }
-            review(account, nowNanos);
+            long unseenNanos = ahead.proposedNanos(account.id()) - stateNanos();
+            if (unseenNanos > 0) {
+                account.postponeTo(nowNanos + Math.min(unseenNanos, LONGEST_POSTPONEMENT_NANOS));
+                awaitTurn(account);
+            } else {
+                review(account, nowNanos);
+            }
         }
         return true;
     }
@@ -196,7 +230,9 @@ public final class Liquidator {
             distress.assumeTheWorst();
         }
         int share = Math.max(LEAST_SHARE, MESSAGES_PER_ROUND_TRIP / Math.max(1, urgent.size()));
-        messagesLeft -= review.carryOut(account, distress, share, distressed.size(), nowNanos);
+        int messages = review.carryOut(account, distress, share, distressed.size(), nowNanos);
+        messagesLeft -= messages;
+        proposedAtNanos = messages > 0 ? nowNanos : proposedAtNanos;
         awaitTurn(account);
     }
 

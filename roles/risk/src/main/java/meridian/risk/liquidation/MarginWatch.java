@@ -118,6 +118,11 @@ final class MarginWatch {
         return seenNanos;
     }
 
+    /** The venue time of the newest state that it has heard all about, or 0. */
+    long newsNanos() {
+        return newsNanos;
+    }
+
     private void beginPass(long nowNanos) {
         passIsDue = false;
         nextGroup = 0;

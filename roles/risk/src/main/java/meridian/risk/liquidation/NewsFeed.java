@@ -59,6 +59,10 @@ final class NewsFeed {
         }
     }
 
+    boolean isBusy() {
+        return busy;
+    }
+
     /** How long it has nothing to do, unless an answer comes or somebody is in distress. */
     long idleNanos(long nowNanos) {
         return hurries ? 0 : pricedAtNanos + (busy ? restNanos : QUIET_NANOS) - nowNanos;

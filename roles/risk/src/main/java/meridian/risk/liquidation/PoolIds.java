@@ -29,6 +29,18 @@ final class PoolIds {
         return given((accountId << INSTRUMENT_BITS) | instrumentId);
     }
 
+    /** The pool that a proposal with these names is for, or 0 if it has seen none such. */
+    int find(int accountId, int instrumentId) {
+        if (accountId <= 0) {
+            return 0;
+        }
+        int isolated = keys.isEmpty() ? 0 : idsByKey.get((accountId << INSTRUMENT_BITS) | instrumentId);
+        if (isolated != 0) {
+            return isolated;
+        }
+        return accountId <= highestOwnId ? accountId : idsByKey.get(accountId << INSTRUMENT_BITS);
+    }
+
     /** A number that is no pool's, such as -1, stays as it is. */
     int accountId(int id) {
         return id < firstGivenId ? id : keys.getInt(id - firstGivenId) >>> INSTRUMENT_BITS;

@@ -3,7 +3,9 @@ package meridian.risk.liquidation;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.core.Core;
+import meridian.protocol.RecordHandler;
 import meridian.replica.ReplicaContext;
+import meridian.stream.StreamPreview;
 import org.agrona.DirectBuffer;
 
 /** Where a {@link Liquidator} stands in the sequence, and how its proposals get into it. */
@@ -18,7 +20,20 @@ public interface Proposer {
 
     void propose(DirectBuffer message);
 
-    static Proposer of(ReplicaContext replica) {
+    /** Whether proposals go at no more than a small share of the usual pace. */
+    default boolean isSlow() {
+        return false;
+    }
+
+    /** The writer that its proposals have in the sequence. */
+    default int nodeId() {
+        return 0;
+    }
+
+    /** As {@link StreamPreview#read}. One that shows nothing costs only proposals that the core ignores. */
+    default void preview(RecordHandler handler) {}
+
+    static Proposer of(ReplicaContext replica, Consumer<RecordHandler> preview) {
         Routes routes = new Routes(
                 replica.ingress(), replica.patientIngress(), replica.node().clock());
         return new Proposer() {
@@ -41,6 +56,21 @@ public interface Proposer {
             @Override
             public void propose(DirectBuffer message) {
                 routes.send(message);
+            }
+
+            @Override
+            public boolean isSlow() {
+                return routes.detours();
+            }
+
+            @Override
+            public int nodeId() {
+                return replica.node().config().id();
+            }
+
+            @Override
+            public void preview(RecordHandler handler) {
+                preview.accept(handler);
             }
         };
     }

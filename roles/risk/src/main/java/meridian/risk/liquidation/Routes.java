@@ -46,6 +46,11 @@ final class Routes {
         return isOpen;
     }
 
+    /** As of the last {@link #hasRoom}. */
+    boolean detours() {
+        return detours;
+    }
+
     void send(DirectBuffer message) {
         if (detours) {
             pace.spend(PATIENT_MESSAGE_NANOS, clock.nanoTime());

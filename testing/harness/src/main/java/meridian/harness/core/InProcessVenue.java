@@ -14,6 +14,7 @@ import meridian.core.Core;
 import meridian.harness.traffic.Market;
 import meridian.protocol.Channel;
 import meridian.protocol.Envelope;
+import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.GenesisEncoder;
 import meridian.protocol.sbe.LoginEncoder;
@@ -41,6 +42,7 @@ final class InProcessVenue implements Proposer {
     private final Map<String, Long> measuredRejections = new TreeMap<>();
     private final Tape.Writer tape;
     private final TraderResponses responses;
+    private RecordHandler follower = (sequence, timeNanos, kind, writerId, payload, offset, length) -> {};
     private long nowNanos = START_NANOS;
     private boolean measured;
     private long measuredRequests;
@@ -145,7 +147,16 @@ final class InProcessVenue implements Proposer {
 
     @Override
     public void propose(DirectBuffer message) {
-        apply(RecordKind.SERVICE, NODE_ID, message, message.capacity());
+        service(NODE_ID, message);
+    }
+
+    void service(int nodeId, DirectBuffer message) {
+        apply(RecordKind.SERVICE, nodeId, message, message.capacity());
+    }
+
+    /** It gets every record from now on. */
+    void alsoTo(RecordHandler handler) {
+        follower = handler;
     }
 
     Traffic.Summary summary(long shed, long closesShed) {
@@ -162,6 +173,7 @@ final class InProcessVenue implements Proposer {
     private void apply(RecordKind kind, int writerId, DirectBuffer payload, int length) {
         tape.append(measured, nowNanos, kind, writerId, payload, length);
         core.onRecord(core.sequence() + 1, nowNanos, kind, writerId, payload, 0, length);
+        follower.onRecord(core.sequence(), nowNanos, kind, writerId, payload, 0, length);
     }
 
     private void onOutput(Channel channel, int key, long number, DirectBuffer message, int offset, int length) {
