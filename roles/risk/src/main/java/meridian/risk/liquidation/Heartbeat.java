@@ -34,7 +34,8 @@ public final class Heartbeat {
     public void poll(long nowNanos) {
         boolean hasNews = (liquidator.leads() || toldLeads) && liquidator.stateNanos() != toldStateNanos;
         boolean isDue = nowNanos - sentNanos >= (hasNews ? LEADING_INTERVAL_NANOS : INTERVAL_NANOS);
-        if (isDue && liquidator.seenNanos() != 0 && proposer.hasRoom()) {
+        boolean takesTheLead = liquidator.leads() && !toldLeads; // Others may be doing so too.
+        if ((isDue || takesTheLead) && liquidator.seenNanos() != 0 && proposer.hasRoom()) {
             sentNanos = nowNanos;
             toldStateNanos = liquidator.stateNanos();
             toldLeads = liquidator.leads();
