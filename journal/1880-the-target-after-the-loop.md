@@ -5,6 +5,7 @@
 `target.toml` has 120,000 sessions and a million accounts, and does not fit on one machine.
 
 1. Admission now waits for the slowest witness ([1680](1680-admission-waits-for-the-spare-witness.md)). What does that cost the target, and does the loss of a zone now take under 2 s? If not, which step is late? Do five witnesses carry more than three?
+2. Tapes explain only a part of what the liquidating seconds cost on these machines. What does a profile of the witnesses show in those seconds? Do one leading risk replica, and fair shares of the looks at the core, mend the fall and the cut?
 
 ## 1. Before the work on speed
 
