@@ -17,6 +17,7 @@ import meridian.protocol.sbe.OpenSessionEncoder;
 import meridian.protocol.sbe.RiskAliveEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.StartAuctionEncoder;
+import meridian.protocol.sbe.WithdrawEncoder;
 import meridian.protocol.version.KnownVersions;
 
 /** What is listed on the scratch venue, and who trades there. */
@@ -126,6 +127,12 @@ final class ScratchMarket {
 
     /** Two of the busier books are in an auction for half of the time. */
     void doRarerThings(Sequence sequence) {
+        message.begin(new WithdrawEncoder())
+                .accountId(1 + rounds % ACCOUNTS)
+                .assetId((short) (1 + rounds % ASSETS))
+                .amount(1)
+                .reference(operatorRequests);
+        operate(sequence);
         if (rounds % ROUNDS_PER_HOARD == 0) {
             hoarder.takeTurn(sequence, rounds % ROUNDS_PER_AUCTION == ROUNDS_PER_AUCTION / 2);
         }

@@ -63,6 +63,11 @@ public final class WarmUp {
         return over;
     }
 
+    /** For a tool that wants its code compiled as a node's is. It returns when the rehearsal is over. */
+    public static void rehearse(Set<NodeRole> roles, Map<NodeRole, RoleFactory> factories) throws IOException {
+        run(roles, factories, false, Duration.ofMillis(Setting.WARM_UP_MS.defaultValue()), soFar -> false);
+    }
+
     /** Zero if the node is not to warm up. */
     static Duration durationFor(Node node) {
         return Runtime.getRuntime().availableProcessors() < FEWEST_CORES

@@ -37,5 +37,6 @@ public final class Accounts extends DenseTable {
     protected void derive(int id) {
         places.add(id);
         opened.add(id);
+        renewals.reserve(RENEWAL_WORDS * id);
     }
 }

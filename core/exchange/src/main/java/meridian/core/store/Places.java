@@ -2,6 +2,10 @@ package meridian.core.store;
 
 import static meridian.core.store.Invariant.invariant;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+
 /**
  * Numbers the accounts from 1 with no gaps, so that what is kept for each costs the same whatever their IDs are. Copies of the
  * state number them differently, so a place must never reach an output.
@@ -9,6 +13,7 @@ import static meridian.core.store.Invariant.invariant;
 public final class Places {
     private final SummedSlabs byAccount;
     private final SummedSlabs accounts;
+    private final List<IntConsumer> followers = new ArrayList<>();
     private int count;
 
     public Places(Store store) {
@@ -19,6 +24,14 @@ public final class Places {
     public void add(int account) {
         byAccount.setInt(account, ++count);
         accounts.setInt(count, account);
+        for (int index = 0; index < followers.size(); index++) {
+            followers.get(index).accept(count);
+        }
+    }
+
+    /** It is told of each new place, so that what is kept by place can grow with the accounts. */
+    public void follow(IntConsumer follower) {
+        followers.add(follower);
     }
 
     public int count() {

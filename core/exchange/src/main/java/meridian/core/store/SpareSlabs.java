@@ -14,6 +14,9 @@ public final class SpareSlabs {
 
     private static final int RESERVE_SLABS = 2 * DELIVERY_SLABS;
 
+    /** 64 MB. In such a state even small tables get a page ahead of need. */
+    private static final int SLABS_OF_A_LARGE_STATE = 512;
+
     private static final int SMALL_PAGE_BYTES = 4_096;
 
     final FlatMemory memory = new FlatMemory();
@@ -71,9 +74,9 @@ public final class SpareSlabs {
         commit(end);
         commit(end + Slabs.BYTES - Long.BYTES);
         boolean entersAPage = end / FlatMemory.HUGE_PAGE_BYTES != start / FlatMemory.HUGE_PAGE_BYTES;
-        if (entersAPage
-                && slabsBefore * Slabs.BYTES > FlatMemory.HUGE_PAGE_BYTES
-                && comingPages.size() < DELIVERY_SLABS) {
+        boolean isWorthIt = taken >= SLABS_OF_A_LARGE_STATE || slabsBefore * Slabs.BYTES > FlatMemory.HUGE_PAGE_BYTES;
+        // A table's third slab commits its first huge page.
+        if ((entersAPage || slabsBefore == 1) && isWorthIt && comingPages.size() < DELIVERY_SLABS) {
             comingPages.addLong((end + FlatMemory.HUGE_PAGE_BYTES) & -FlatMemory.HUGE_PAGE_BYTES);
         }
     }

@@ -32,6 +32,11 @@ public class SummedSlabs extends Slabs {
                 Integer.toUnsignedLong(value) - Integer.toUnsignedLong(getInt(index)) << index * Integer.SIZE);
     }
 
+    /** Makes the memory of a word. That is ordered ahead only for a table that grows at its end, and fresh memory can take milliseconds. */
+    public final void reserve(int index) {
+        slabOrNew(index >>> BITS);
+    }
+
     private void addToLong(int index, long change) {
         long[] slab = slabOrNew(index >>> BITS);
         Words.store(slab, offset(index), 0, Words.load(slab, offset(index), 0) + change);

@@ -68,6 +68,7 @@ final class Deficits {
         this.stakes = new Stakes(state);
         this.watched = new WatchedAccounts(state);
         this.knownByPlace = new SummedSlabs(state.store);
+        places.follow(knownByPlace::reserve);
     }
 
     long most() {

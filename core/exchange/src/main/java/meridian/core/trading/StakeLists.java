@@ -46,6 +46,7 @@ final class StakeLists {
         firstByPlace = new SummedSlabs(state.store);
         pages = new SummedSlabs(state.store);
         shelves = new RowLists(state.store);
+        state.accounts.places.follow(place -> firstByPlace.reserve(place / 2));
     }
 
     boolean haveRoomFor(int stakes) {

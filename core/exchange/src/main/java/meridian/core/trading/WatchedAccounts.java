@@ -30,6 +30,7 @@ final class WatchedAccounts {
         this.lowestLimits = new SummedSlabs(state.store);
         this.members = new AccountSet(state.store);
         this.recent = new AccountSet(state.store);
+        state.accounts.places.follow(limitsByPlace::reserve);
     }
 
     void want(int account) {

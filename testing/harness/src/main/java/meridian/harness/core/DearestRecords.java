@@ -9,7 +9,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import meridian.core.Core;
+import meridian.operator.Roles;
+import meridian.operator.warmup.WarmUp;
+import meridian.platform.NodeRole;
 import meridian.protocol.Envelope;
 import meridian.protocol.MessageText;
 import meridian.protocol.RecordHandler;
@@ -18,7 +22,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * The process that applies a tape as a replica does, and lists what each kind of record cost in its measured files. Its argument is the tape.
+ * The process that warms up and applies a tape as a replica does, and lists what each kind of record cost in its measured files. Its argument is the tape.
  *
  * <p>A record is charged the time since the one before it, so the first of a batch also pays for reading ahead. A long one is charged
  * no more than the thread's processor time, which leaves out collections and other programs.
@@ -70,6 +74,8 @@ public final class DearestRecords implements RecordHandler {
     private DearestRecords() {}
 
     public static void main(String[] arguments) throws IOException {
+        Set<NodeRole> roles = Set.of(NodeRole.MATCHING, NodeRole.GATEWAY);
+        WarmUp.rehearse(roles, Roles.factories(roles));
         System.out.print(of(Path.of(arguments[0])));
     }
 
