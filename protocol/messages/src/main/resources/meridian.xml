@@ -183,6 +183,8 @@
       <validValue name="ClocksInDoubt" sinceVersion="6">121</validValue>
       <validValue name="AlreadyRefused" sinceVersion="7">130</validValue>
       <validValue name="LossUnpaid" sinceVersion="7">131</validValue>
+      <validValue name="FormulaAsReference" sinceVersion="7">132</validValue>
+      <validValue name="MarkNeeded" sinceVersion="7">133</validValue>
     </enum>
     <enum name="LogonBar" encodingType="uint8" sinceVersion="5">
       <validValue name="None" sinceVersion="5">0</validValue>
@@ -572,6 +574,7 @@
     <field name="sellerId" id="9" type="int32"/>
     <field name="instrumentId" id="10" type="int16"/>
     <field name="unless" id="11" type="int64" sinceVersion="7"/>
+    <field name="markPrice" id="12" type="int64" sinceVersion="7"/>
   </sbe:message>
   <sbe:message name="SetInstrumentStatus" id="28">
     <field name="clientOrderId" id="1" type="int64"/>

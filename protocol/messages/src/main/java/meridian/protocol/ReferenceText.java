@@ -23,6 +23,10 @@ public final class ReferenceText {
     /** With a point or a sign, since 4711E03 may be hexadecimal. */
     private static final Pattern EXPONENTIAL = Pattern.compile("[+-]?[0-9]+([.,][0-9]*[Ee][+-]?|[Ee][+-])[0-9]+");
 
+    private static final Pattern SIGNED_NUMBER = Pattern.compile("[+-][0-9.,]+");
+    private static final Pattern FORMULA =
+            Pattern.compile("=.+|[+@-](?:[0-9., +*/^%()-]|(?<![0-9A-Za-z])[A-Za-z]{1,3}[0-9])*(?<=[0-9%)])");
+
     private static final int SPREADSHEET_DIGITS = 15;
     private static final Pattern TOO_LONG_FOR_A_SPREADSHEET = Pattern.compile("[0-9]{15,}[1-9]0*");
 
@@ -43,6 +47,11 @@ public final class ReferenceText {
         }
         // Trimming would pay again for a transfer that has been carried out under the number of the untrimmed text.
         return text.startsWith(" ") || text.endsWith(" ") ? "cannot begin or end with a blank" : null;
+    }
+
+    /** Whether a spreadsheet would work the text out, and keep only the result. */
+    public static boolean isFormula(String text) {
+        return FORMULA.matcher(text).matches() && !SIGNED_NUMBER.matcher(text).matches();
     }
 
     /** The number that any text stands for. The chance that it meets one of ten million others is 10^-12. */
