@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BustTradeEncoder;
 import meridian.protocol.sbe.DepositEncoder;
+import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.ReverseDepositEncoder;
 import meridian.protocol.sbe.WithdrawEncoder;
@@ -41,7 +42,8 @@ final class ConditionalRequests extends OperatorRequests {
                             "only a deposit, a withdrawal or a correction can have a condition");
             };
             request.putLong(Envelope.HEADER_BYTES + offset, unless, LITTLE_ENDIAN);
-            new MessageHeaderEncoder().wrap(request, 0).blockLength(offset + Long.BYTES);
+            int written = new MessageHeaderDecoder().wrap(request, 0).blockLength();
+            new MessageHeaderEncoder().wrap(request, 0).blockLength(Math.max(written, offset + Long.BYTES));
         }));
     }
 }

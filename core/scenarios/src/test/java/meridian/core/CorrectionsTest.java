@@ -157,7 +157,8 @@ class CorrectionsTest {
                 .notional(price * quantity)
                 .buyerId(alice.account())
                 .buyerFee(price * quantity / 100)
-                .sellerId(bob.account());
+                .sellerId(bob.account())
+                .markPrice(100);
         send.request(Sender.OPERATOR);
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
@@ -139,7 +140,40 @@ class IntoVersionSevenTest {
     }
 
     @Test
-    void soDoesOneWithNoneUntilTheVersionGoesBack() {
+    void aLoneFeedFromBeforeItCannotMoveTheMark() {
+        send.setFeeds(PERPETUAL, FEEDS[0]);
+        switchTo(7);
+
+        LongStream.of(99, 98, 50, 50).forEach(wrong -> price(wrong, FEEDS[0]));
+        assertThat(exchange.core.instrument(PERPETUAL).markPrice()).isEqualTo(100);
+
+        send.index(PERPETUAL, 101);
+        assertThat(exchange.core.instrument(PERPETUAL).markPrice()).isEqualTo(101);
+    }
+
+    @Test
+    void aShortPositionThatTheFundTookBeforeItCostsTheOtherSideAndNotTheRestOfTheFund() {
+        Trader funds = exchange.trader(PERPETUAL, 0);
+        Trader loser = exchange.trader(PERPETUAL, 1_000);
+        send.fundInsurance(50_000);
+        send.setFundCap(funds.account(), 1_000);
+        maker.buysFrom(loser, 100, 100);
+        send.index(PERPETUAL, 106);
+        send.liquidate(loser.account(), PERPETUAL, 0, -2);
+        assertThat(funds.size()).isNegative();
+        send.deposit(loser.account(), DOLLARS, 100_000);
+        send.switchTo(7);
+        long fund = exchange.core.insuranceFund();
+
+        exchange.jump(PERPETUAL, 1_000);
+        funds.isLiquidated(maker);
+
+        assertThat(funds.size()).isZero();
+        assertThat(exchange.core.insuranceFund()).isGreaterThanOrEqualTo(fund);
+    }
+
+    @Test
+    void aBookWithNoFeedsTakesOnlyClosingOrdersUntilTheVersionGoesBack() {
         send.setFeeds(PERPETUAL, FEEDS);
         switchTo(7);
 

@@ -3,12 +3,15 @@ package meridian.core;
 import static meridian.core.fixture.Exchange.DOLLARS;
 import static meridian.core.fixture.Exchange.PERPETUAL;
 import static meridian.core.fixture.Exchange.level;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.stream.IntStream;
 import meridian.core.fixture.Exchange;
 import meridian.core.fixture.Sender;
 import meridian.core.fixture.Trader;
 import meridian.protocol.sbe.Flag;
+import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +135,33 @@ class MakingWayTest {
         send.index(PERPETUAL, 98);
 
         exchange.expectAsks(PERPETUAL, level(500, 98), level(198, 110));
+    }
+
+    /** Between the stops, offers come and go, and the copy has never looked for any. */
+    @Test
+    void bidsStayHoweverManyStandBeforeTheOffersThatMustGo() throws IOException {
+        send.openAccount(50, 0, 20_000);
+        send.deposit(50, DOLLARS, 10_000_000);
+        Trader dealer = exchange.session(50, PERPETUAL, session -> {});
+        dealer.buysFrom(bob, 1_000, 100);
+        IntStream.range(0, 10_100).forEach(each -> {
+            send.order(PERPETUAL, Side.Buy, 90, 1);
+            send.request(dealer.session());
+        });
+        dealer.sells(500).at(115);
+        dealer.sells(500).at(110);
+        dealer.sells(600).reduceOnly().stop(99).at(99);
+        dealer.sells(350).reduceOnly().stop(98).at(98);
+        send.index(PERPETUAL, 99);
+        exchange.expectAsks(PERPETUAL, level(600, 99), level(400, 110));
+        bob.buys(700).at(110);
+        dealer.sells(100).at(112);
+        exchange.goOnBesideACopy();
+
+        send.index(PERPETUAL, 98);
+
+        exchange.expectAsks(PERPETUAL, level(300, 98));
+        assertThat(dealer.openOrders()).isEqualTo(10_101);
     }
 
     @Test

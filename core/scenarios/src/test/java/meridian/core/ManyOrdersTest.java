@@ -25,8 +25,6 @@ import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TriggerKind;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** The liquidation and the stop-losses of an account that has more orders than one record cancels. The reference model must agree on each record. */
 @Tag("slow")
@@ -247,23 +245,33 @@ class ManyOrdersTest {
         Exchange.checkInvariants(core);
     }
 
-    @ParameterizedTest
-    @EnumSource(names = {"Buy", "Sell"})
-    void ordersBeyondTheFirstTenThousandDoNotBlockAStopLoss(Side many) throws IOException {
-        send.deposit(TRADER, DOLLARS, INITIAL);
-        pileUp(BOOK, many, many == Side.Buy ? 9_000 : 11_000, 21_000);
-        order(TRADER, BOOK, Side.Sell, 11_000, SIZE);
-        order(MAKER, BOOK, Side.Buy, 9_800, SIZE);
-        stopLoss(Flag.Yes, 9_900, 9_800, SIZE);
+    @Test
+    void ordersBeyondTheFirstTenThousandDoNotBlockAStopLoss() throws IOException {
+        stopLossBehind(Side.Sell);
 
-        send.index(BOOK, 9_900);
         expect(SIZE, 11_002);
         restored = Cores.copy(core);
         send.tick();
         send.tick();
 
-        expect(0, many == Side.Buy ? 1_000 : 0);
+        expect(0, 0);
         assertThat(restored.chain()).isEqualTo(core.chain());
+    }
+
+    @Test
+    void andNoneOnTheOtherSideMakesWay() {
+        stopLossBehind(Side.Buy);
+
+        expect(0, 21_000);
+    }
+
+    private void stopLossBehind(Side many) {
+        send.deposit(TRADER, DOLLARS, INITIAL);
+        pileUp(BOOK, many, many == Side.Buy ? 9_000 : 11_000, 21_000);
+        order(TRADER, BOOK, Side.Sell, 11_000, SIZE);
+        order(MAKER, BOOK, Side.Buy, 9_800, SIZE);
+        stopLoss(Flag.Yes, 9_900, 9_800, SIZE);
+        send.index(BOOK, 9_900);
     }
 
     @Test

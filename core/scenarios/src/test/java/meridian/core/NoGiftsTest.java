@@ -261,34 +261,53 @@ class NoGiftsTest {
 
     @Test
     void noFallBankruptsTheFundsAccount() {
-        Trader funds = theFundTakesOver(alice, maker, 94);
+        Trader funds = theFundIsOffered(alice, maker, 94);
 
         send.index(PERPETUAL, 1);
 
+        assertThat(funds.size()).isPositive();
         assertThat(funds.margin().equity()).isNotNegative();
     }
 
     @Test
-    void aRiseThatDoesCostsTheOtherSideAndNotTheRestOfTheFund() {
-        Trader funds = theFundTakesOver(maker, alice, 106);
-        send.deposit(alice.account(), DOLLARS, 100_000);
-        long fund = exchange.core.insuranceFund();
+    void notEvenOnceItsCapHasBeenLowered() {
+        Trader funds = theFundIsOffered(alice, maker, 94);
 
-        exchange.jump(PERPETUAL, 1_000);
-        funds.isLiquidated(maker);
+        send.setFundCap(funds.account(), 0);
+        send.index(PERPETUAL, 1);
 
-        assertThat(funds.size()).isZero();
-        assertThat(exchange.core.insuranceFund()).isGreaterThanOrEqualTo(fund);
+        assertThat(funds.size()).isPositive();
+        assertThat(funds.margin().equity()).isNotNegative();
     }
 
-    private Trader theFundTakesOver(Trader buyer, Trader seller, long mark) {
+    @Test
+    void norDoesARiseSinceItTakesNoShortPosition() {
+        Trader funds = theFundIsOffered(maker, alice, 106);
+
+        exchange.jump(PERPETUAL, 1_000);
+
+        assertThat(funds.margin().equity()).isEqualTo(1_000);
+    }
+
+    @Test
+    void staffCanOnlyCloseWhatItHolds() {
+        Trader funds = theFundIsOffered(alice, maker, 94);
+
+        funds.sells(funds.size() + 1).at(95);
+        funds.buys(1).at(93);
+        assertThat(funds.openOrders()).isZero();
+
+        funds.sells(funds.size()).at(95);
+        assertThat(funds.openOrders()).isOne();
+    }
+
+    private Trader theFundIsOffered(Trader buyer, Trader seller, long mark) {
         Trader funds = exchange.trader(PERPETUAL, 0);
         send.fundInsurance(50_000);
         send.setFundCap(funds.account(), 1_000);
         buyer.buysFrom(seller, 100, 100);
         send.index(PERPETUAL, mark);
         send.liquidate(alice.account(), PERPETUAL, 0, -2);
-        assertThat(funds.size()).isNotZero();
         return funds;
     }
 

@@ -16,7 +16,8 @@ import meridian.protocol.sbe.MarginMode;
 import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An isolated position loses its own margin and no more, and keeps the margin that it was entered with. Margins are 10% and 5%. */
 class OwnMarginTest {
@@ -139,17 +140,58 @@ class OwnMarginTest {
         assertThat(margin()).isLessThanOrEqualTo(1_000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"70, 0", "70, 100", "96, 0", "99, 0"})
+    void norDoesABustOfItsClose(long markNow, long markThen) {
+        closeAHundredAt(100);
+        send.index(PERPETUAL, markNow);
+
+        send.bust(2, maker, alice, 100, 100, markThen);
+
+        assertThat(alice.size()).isEqualTo(markNow == 70 && markThen == 0 ? 0 : 100);
+        assertThat(margin() - (alice.balance(DOLLARS) - 100_000)).isLessThanOrEqualTo(1_000);
+    }
+
     @Test
-    @ExpectedToFail("CE8: the core cannot tell this loss from a profit that the close had paid out")
-    void norDoesABustOfItsClose() {
+    void norOneThatReopensAShortPosition() {
         send.deposit(0, DOLLARS, 100_000);
-        alice.buysFrom(maker, 100, 100);
         maker.buysFrom(alice, 100, 100);
-        send.index(PERPETUAL, 70);
+        alice.buysFrom(maker, 100, 100);
+        send.index(PERPETUAL, 130);
+
+        send.bust(2, alice, maker, 100, 100, 100);
+
+        assertThat(alice.size()).isEqualTo(-100);
+        assertThat(alice.balance(DOLLARS) - margin()).isEqualTo(99_000);
+    }
+
+    @Test
+    void theVenuePaysNothingWhileThatMarginKeepsThePositionHealthy() {
+        closeAHundredAt(100);
+        send.index(PERPETUAL, 96);
 
         send.bust(2, maker, alice, 100, 100);
 
-        assertThat(margin() - (alice.balance(DOLLARS) - 100_000)).isLessThanOrEqualTo(1_000);
+        assertThat(margin()).isEqualTo(1_000);
+        assertThat(alice.balance(DOLLARS)).isEqualTo(100_000);
+    }
+
+    @Test
+    void butAProfitFromABadPriceComesBack() {
+        closeAHundredAt(115);
+
+        send.bust(2, maker, alice, 100, 115);
+        assertThat(alice.size()).isZero();
+        send.bust(2, maker, alice, 100, 115, 100);
+
+        assertThat(margin()).isEqualTo(1_000 + 1_500);
+        assertThat(alice.balance(DOLLARS)).isEqualTo(101_500);
+    }
+
+    private void closeAHundredAt(long price) {
+        send.deposit(0, DOLLARS, 100_000);
+        alice.buysFrom(maker, 100, 100);
+        maker.buysFrom(alice, 100, price);
     }
 
     private long margin() {

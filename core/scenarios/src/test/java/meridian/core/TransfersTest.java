@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TransfersTest {
     private static final int FEES = 0;
@@ -228,14 +227,21 @@ class TransfersTest {
         alice.has(DOLLARS, 1_160, 0);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "U20: what is left of that reference is also an honest one",
-            withExceptions = AssertionError.class)
-    void soIsOneThatItTookForAFormula() {
-        deposit(50, 0, "+4711-4700");
+    @ParameterizedTest
+    @ValueSource(strings = {"+4711-4700", "=11", "=SUM(5,6)", "-1+12", "+B7", "@22/2", "+(5 + 6)", "+1100%"})
+    void soIsOneThatItTookForAFormula(String formula) {
+        deposit(50, 0, formula);
 
         deposit(50, 0, "11");
+
+        alice.has(DOLLARS, 1_050, 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"-4711", "+47.11", "+++123/4567/89012+++", "-V1StGXR8_Z5jdHi6B", "-wire-7", "4711-4700", "="})
+    void whatOnlyBeginsLikeAFormulaIsAReference(String text) {
+        deposit(50, 0, text);
 
         alice.has(DOLLARS, 1_050, 0);
     }

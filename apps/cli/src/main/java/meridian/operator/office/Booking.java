@@ -82,6 +82,9 @@ public record Booking(TransferKind kind, int accountId, Asset asset, long atoms,
                                 + otherTransfer.apply(rejection.detail())
                                 + ". If this is a second one, give it a reference that differs in more than case, punctuation or leading zeros"
                                 + tag;
+                    case FormulaAsReference ->
+                        "a spreadsheet would take '" + reference + "' for a formula, and its copy could pay again."
+                                + " Put a word before it" + tag;
                     case WithdrawalsFrozen ->
                         "withdrawals are frozen, for this account or for all. See 'meridian freeze --help'" + tag;
                     case VenueShortfall ->

@@ -31,18 +31,26 @@ public final class Corrections {
 
     /** Returns false if it had been busted before. */
     public static boolean bust(Errand errand, Execution trade) {
-        return isYetToBeMade(errand, ReferenceText.ofBust(trade.id()), TransferKind.Bust)
-                && isNew(
-                        errand,
-                        errand.attemptToDecide(operator -> operator.bustTrade(terms -> terms.executionId(trade.id())
-                                .instrumentId((short) trade.instrumentId())
-                                .price(trade.price())
-                                .quantity(trade.quantity())
-                                .notional(trade.notional())
-                                .buyerId(trade.buyer().accountId())
-                                .buyerFee(trade.buyer().fee())
-                                .sellerId(trade.seller().accountId())
-                                .sellerFee(trade.seller().fee()))));
+        if (!isYetToBeMade(errand, ReferenceText.ofBust(trade.id()), TransferKind.Bust)) {
+            return false;
+        }
+        // A venue before cluster version 7 refuses a mark, and never asks for one.
+        Optional<Response.Rejected> outcome = attemptBust(errand, trade, 0);
+        boolean needsMark = outcome.isPresent() && outcome.get().reason() == RejectReason.MarkNeeded;
+        return isNew(errand, needsMark ? attemptBust(errand, trade, trade.markPrice()) : outcome);
+    }
+
+    private static Optional<Response.Rejected> attemptBust(Errand errand, Execution trade, long markPrice) {
+        return errand.attemptToDecide(operator -> operator.bustTrade(terms -> terms.executionId(trade.id())
+                .instrumentId((short) trade.instrumentId())
+                .price(trade.price())
+                .quantity(trade.quantity())
+                .notional(trade.notional())
+                .buyerId(trade.buyer().accountId())
+                .buyerFee(trade.buyer().fee())
+                .sellerId(trade.seller().accountId())
+                .sellerFee(trade.seller().fee())
+                .markPrice(markPrice)));
     }
 
     /** A repeat must succeed even where a new correction could not, as after a loss or on a book that has since been delisted. */
@@ -79,6 +87,8 @@ public final class Corrections {
                                 Catalogue.money(asset, rejection.actual()),
                                 Catalogue.money(asset, rejection.allowed()));
             }
+            case MarkNeeded ->
+                "it would reopen an isolated position at a loss, and the history has no mark from the time of the trade. Send BustTrade with its markPrice from a program";
             case VenueShortfall ->
                 "the venue must first cover its losses. See docs/runbooks/negative-insurance-fund.md";
             default -> RejectionText.IN_UNITS.of(rejection);

@@ -9,6 +9,7 @@ import meridian.core.state.State;
 import meridian.core.trading.AccountUpdates;
 import meridian.core.trading.Cover;
 import meridian.core.trading.Margin;
+import meridian.core.trading.Totals;
 import meridian.core.wire.Breach;
 import meridian.protocol.sbe.ChangeCause;
 import meridian.protocol.sbe.RejectReason;
@@ -60,13 +61,20 @@ public final class BackstopTerms {
         if (lacking > 0 && lacking > cover.ofFundAlone()) {
             return breach.of(RejectReason.InsufficientFunds, cover.ofFundAlone(), lacking);
         }
-        long amount = Math.max(lacking, -Math.max(0, margin.free(account, MARGIN_ASSET)));
+        long amount = Math.max(lacking, -Math.max(0, toSpare()));
         if (amount != 0) {
             state.venue.addInsurance(-amount);
             updates.credit(account, MARGIN_ASSET, amount, ChangeCause.FundCap, 0);
         }
         backstops.setFund(request.fundCap() == 0 && isEmpty() ? 0 : account.id(), request.fundCap());
         return null;
+    }
+
+    /** What has paid for a position stays with it, or a fall could still bankrupt the account. */
+    private long toSpare() {
+        long free = margin.free(account, MARGIN_ASSET);
+        Totals exact = margin.exact(account.id());
+        return state.version.active() < 7 ? free : Math.min(free, exact.equity() - exact.gross());
     }
 
     /** A takeover's fill is reported to a session, so the account must have one. */

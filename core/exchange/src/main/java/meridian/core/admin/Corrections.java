@@ -177,6 +177,7 @@ public final class Corrections {
         if (!within(trade.executionId(), 1, state.venue.executions())
                 || trade.buyerId() == trade.sellerId()
                 || !within(price, 1, book.maxPrice())
+                || !within(trade.markPrice(), 0, book.maxPrice())
                 || !within(quantity, 1, book.maxQuantity())
                 || !within(trade.notional(), book.down(price, quantity), book.up(price, quantity))) {
             return false;

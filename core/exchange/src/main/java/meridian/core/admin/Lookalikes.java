@@ -70,6 +70,11 @@ final class Lookalikes {
         return earlier != null && earlier.transfer().kind() == TransferKind.Withdrawal;
     }
 
+    /** Its result is any other number, or whatever a cell holds, so no copy of it could be recognised. */
+    boolean isFormula() {
+        return state.version.active() >= 7 && ReferenceText.isFormula(written.text());
+    }
+
     /** The reference of an earlier transfer that this one may repeat, or 0. */
     long findEarlier() {
         long found = find(given);

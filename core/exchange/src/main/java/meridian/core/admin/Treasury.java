@@ -190,6 +190,9 @@ public final class Treasury {
         if (similarReference != 0) {
             return RejectReason.SimilarReference;
         }
+        if (lookalikes.isFormula()) {
+            return RejectReason.FormulaAsReference;
+        }
         RejectReason refusal = book(sender, transfer, reference, lookalikes.count() + steps.size());
         if (refusal == null) {
             lookalikes.remember(reference);

@@ -243,6 +243,10 @@ public final class Instrument extends Terms {
         return hasQuorum(nowNanos) && tooFewFeeds == 0;
     }
 
+    public boolean hasTooFewFeeds() {
+        return tooFewFeeds != 0;
+    }
+
     public void setTooFewFeeds(boolean tooFew) {
         set(Instruments.TOO_FEW_FEEDS, tooFew);
         refresh();

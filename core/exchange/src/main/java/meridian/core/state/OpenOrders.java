@@ -25,6 +25,7 @@ public final class OpenOrders {
     private final OrderRings bySession;
     private final OrderRings reduceOnly;
     private final OrderRings quotesBySession;
+    private final OrdersBySide bySide;
     private final SearchDebts debts;
     private final FewOrders few;
     private final Order threaded;
@@ -41,6 +42,7 @@ public final class OpenOrders {
         this.few = new FewOrders(orders, index, debts);
         this.threaded = new Order(orders);
         this.bySession = new OrderRings(orders, index, Order.OF_SESSION, true, false);
+        this.bySide = new OrdersBySide(orders, this);
         this.reduceOnly = new OrderRings(orders, index, Order.OF_ITS_KIND, false, false);
         this.quotesBySession = new OrderRings(orders, index, Order.OF_ITS_KIND, true, true);
     }
@@ -156,6 +158,12 @@ public final class OpenOrders {
         return selected;
     }
 
+    /** The same for one side. */
+    int selectOfSide(Account account, int session, BookSide side, int limit, Selection selection) {
+        bySide.trim(count);
+        return bySide.select(account, session, side, limit, selection);
+    }
+
     /**
      * Gives the visitor a session's orders on one book that are newer than one, oldest first, until it returns false.
      *
@@ -165,8 +173,19 @@ public final class OpenOrders {
      */
     public boolean visit(
             Account account, int session, int instrument, long afterId, int afterRow, IntPredicate visitor) {
+        return visit(account, session, instrument, afterId, afterRow, LONGEST_SEARCH, visitor);
+    }
+
+    boolean visit(
+            Account account,
+            int session,
+            int instrument,
+            long afterId,
+            int afterRow,
+            int mostSteps,
+            IntPredicate visitor) {
         if (searchesByRings(account)) {
-            return bySession.visit(account, session, instrument, afterId, afterRow, visitor);
+            return bySession.visit(account, session, instrument, afterId, afterRow, mostSteps, visitor);
         }
         Numbers rows = few.oldestFirst(few.of(account, session, instrument, Long.MAX_VALUE));
         boolean wanted = true;
@@ -204,7 +223,7 @@ public final class OpenOrders {
 
     /** Gives the visitor a session's quotes on one book, oldest first, until it returns false. */
     public void visitQuotes(Account account, int session, int instrument, IntPredicate visitor) {
-        quotesBySession.visit(account, session, instrument, 0, NONE, visitor);
+        quotesBySession.visit(account, session, instrument, 0, NONE, 0, visitor);
     }
 
     public void selectIcebergs(Instrument instrument, Selection selection) {

@@ -65,13 +65,20 @@ record OrderRings(Orders orders, OrderIndex index, Order.Links links, boolean by
     }
 
     /** See {@link OpenOrders#visit}. It searches from the newest, since those come and go most. */
-    boolean visit(Account account, int session, int instrument, long afterId, int afterRow, IntPredicate visitor) {
+    boolean visit(
+            Account account,
+            int session,
+            int instrument,
+            long afterId,
+            int afterRow,
+            int mostSteps,
+            IntPredicate visitor) {
         int newest = newest(account, session, instrument);
         int row = afterRow;
         if (afterRow == NONE && afterId != 0) {
             row = newest;
             for (int steps = 0; row != NONE && orders.rankOfId(orders.check(row)) > Quotes.rank(afterId); steps++) {
-                if (steps == OpenOrders.LONGEST_SEARCH) {
+                if (steps == mostSteps) {
                     return false;
                 }
                 row = (int) orders.get(row, links.previous());

@@ -53,6 +53,11 @@ public final class Orders extends PooledTable {
         this.attributes = state.orderAttributes;
     }
 
+    /** Is 0 for a row that is not in use. */
+    long idOf(int row) {
+        return key(row);
+    }
+
     /** Is lower for an older order. */
     long rankOfId(int row) {
         return Quotes.rank(key(row));

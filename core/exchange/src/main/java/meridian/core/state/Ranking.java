@@ -59,11 +59,18 @@ public final class Ranking {
         seeksReduceOnly = false;
         int looked = 0;
         for (int id = account.firstSession(); id != 0 && looked < MOST_LOOKED_AT; id = state.logins.nextOfAccount(id)) {
-            looked += state.openOrders.selectOfSession(
-                    account, id, side.instrument.id(), Long.MAX_VALUE, MOST_LOOKED_AT - looked, selection);
+            looked += lookAt(account, id, side, MOST_LOOKED_AT - looked, selection);
         }
         selection.close();
         return looked;
+    }
+
+    /** Offers one session's share of the orders that are looked at for that side, and returns how many. */
+    public int lookAt(Account account, int session, BookSide sought, int limit, Selection offeredTo) {
+        return state.version.active() >= 7 && account.openOrders() > MOST_LOOKED_AT
+                ? state.openOrders.selectOfSide(account, session, sought, limit, offeredTo)
+                : state.openOrders.selectOfSession(
+                        account, session, sought.instrument.id(), Long.MAX_VALUE, limit, offeredTo);
     }
 
     /** Follows the last addition. */

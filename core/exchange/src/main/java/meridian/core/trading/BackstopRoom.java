@@ -120,7 +120,10 @@ public final class BackstopRoom {
     private long cost(BookSide side, long quantity) {
         Instrument perpetual = side.instrument;
         long reach = position.exposure(side) + quantity;
-        if (reach > choices.mostExposure(taker, perpetual)
+        // No payment covers all that a short position can lose.
+        boolean couldEndShort = side.sells() == 1 && position.open(side) + quantity > position.opposite(side);
+        if ((paysInFull && couldEndShort)
+                || reach > choices.mostExposure(taker, perpetual)
                 || perpetual.up(perpetual.referencePrice(), reach) > maxNotional) {
             return NEVER;
         }

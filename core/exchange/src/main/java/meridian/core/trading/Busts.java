@@ -99,6 +99,9 @@ public final class Busts {
      */
     public RejectReason checkIsNoGift(Instrument book, BustTradeDecoder trade, List<Party> parties, Breach breach) {
         for (Party party : parties) {
+            if (party.effect.lack() > party.effect.mostGathered() && trade.markPrice() == 0) {
+                return breach.of(RejectReason.MarkNeeded, party.repayment.accountId(), 0, 0);
+            }
             long payment = party.repayment.loss();
             long taken = areRelatives(trade) ? 0 : book.isPerpetual() ? Math.max(0, -party.effect.gain()) : payment;
             if (state.version.active() >= 7 && payment > taken) {
@@ -138,7 +141,7 @@ public final class Busts {
                     id,
                     book.side(side).signed(trade.quantity()),
                     money,
-                    trade.executionId(),
+                    trade,
                     relative == null ? BustMargins.Effect.NOTHING : relative.effect);
             lack = effect.lack();
         } else {
@@ -146,7 +149,8 @@ public final class Busts {
             lack = Math.max(0, given - margin.toGiveBack(account.moveTo(id), asset));
         }
         List<Gathering.Part> promised = relative == null ? List.of() : relative.repayment.gathered();
-        List<Gathering.Part> parts = gathering.find(id, otherSide, book.id(), asset, lack, promised);
+        List<Gathering.Part> parts =
+                gathering.find(id, otherSide, book.id(), asset, Math.min(lack, effect.mostGathered()), promised);
         return new Party(
                 new Repayment(id, otherSide, asset, lack - Gathering.sum(parts), effect.topUp(), parts), effect);
     }

@@ -5,7 +5,6 @@ import static meridian.core.store.Table.NONE;
 import java.util.function.Predicate;
 import meridian.core.state.BookSide;
 import meridian.core.state.Logins;
-import meridian.core.state.OpenOrders;
 import meridian.core.state.Order;
 import meridian.core.state.Pairs;
 import meridian.core.state.Position;
@@ -26,7 +25,6 @@ final class DisplacedOrders {
     private static final int STOP_LOSSES_SPARED = 200;
 
     private final Logins logins;
-    private final OpenOrders openOrders;
     private final Pairs pairs;
     private final ReleasedStops released;
     private final Risk risk;
@@ -50,7 +48,6 @@ final class DisplacedOrders {
 
     DisplacedOrders(State state, Risk risk, Cancels cancels, Breach breach) {
         this.logins = state.logins;
-        this.openOrders = state.openOrders;
         this.pairs = state.pairs;
         this.released = state.releasedStops;
         this.risk = risk;
@@ -123,7 +120,7 @@ final class DisplacedOrders {
         return sawTooFew;
     }
 
-    /** Cancels the plain orders that stand before those, on both sides. Returns how many orders it has looked at. */
+    /** Cancels the plain orders that stand before those, which until version 7 can be on both sides. Returns how many orders it has looked at. */
     int clearWhatWasSeen(Ticket close) {
         keep();
         int looked = addFirst(close, DisplacedOrders::isPlain);
@@ -150,13 +147,7 @@ final class DisplacedOrders {
                 id != 0 && looked < Ranking.MOST_LOOKED_AT;
                 id = logins.nextOfAccount(id)) {
             selection.of(wanted);
-            looked += openOrders.selectOfSession(
-                    close.account,
-                    id,
-                    close.instrument().id(),
-                    Long.MAX_VALUE,
-                    Ranking.MOST_LOOKED_AT - looked,
-                    selection);
+            looked += ranking.lookAt(close.account, id, close.side(), Ranking.MOST_LOOKED_AT - looked, selection);
             setAsideSelection();
         }
         return looked;

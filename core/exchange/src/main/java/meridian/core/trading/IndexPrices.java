@@ -79,7 +79,9 @@ public final class IndexPrices {
         int quorum = feedPrices.quorum(id);
         int place = feedPrices.placeOf(id, sender.id());
         boolean byHand = sender.kind() == SessionKind.Operator;
-        if (byHand && quorum > 0 && instrument.hasQuorum(nowNanos)) {
+        // Nobody can check a lone feed, so it counts like the last of three.
+        boolean isUnchecked = quorum == 1 && instrument.hasTooFewFeeds();
+        if (byHand && quorum > 0 && instrument.hasQuorum(nowNanos) && !isUnchecked) {
             return RejectReason.QuorumAlive;
         }
         if (!byHand && place == FeedPrices.NO_PLACE) {
@@ -93,10 +95,10 @@ public final class IndexPrices {
         if (!byHand) {
             feedPrices.note(id, place, price, observedNanos, nowNanos);
         }
-        if (byHand || quorum == 1) {
+        if (byHand || (quorum == 1 && !isUnchecked)) {
             return judgeAlone(instrument, price, observedNanos);
         }
-        if (instrument.hasQuorum(nowNanos)) {
+        if (instrument.hasQuorum(nowNanos) && !isUnchecked) {
             return vote(instrument, price, observedNanos);
         }
         if (follows(instrument, price, instrument.indexPrice())) {

@@ -5,6 +5,7 @@ import static meridian.core.store.Table.NONE;
 
 import meridian.core.state.Account;
 import meridian.core.state.Assets;
+import meridian.core.state.Backstops;
 import meridian.core.state.BookSide;
 import meridian.core.state.Instrument;
 import meridian.core.state.MarginChoices;
@@ -15,6 +16,7 @@ import meridian.core.state.State;
 import meridian.core.state.Storage;
 import meridian.core.state.Ticket;
 import meridian.core.state.Venue;
+import meridian.core.state.Version;
 import meridian.core.wire.Breach;
 import meridian.protocol.sbe.DiskLevel;
 import meridian.protocol.sbe.RejectReason;
@@ -27,6 +29,8 @@ final class Risk {
     final ClosingBudgets closes;
 
     private final Venue venue;
+    private final Version version;
+    private final Backstops backstops;
     private final Storage storage;
     private final Margin margin;
     private final MarginChoices choices;
@@ -36,6 +40,8 @@ final class Risk {
     Risk(State state, Margin margin, Breach breach) {
         this.breach = breach;
         this.venue = state.venue;
+        this.version = state.version;
+        this.backstops = state.backstops;
         this.closes = new ClosingBudgets(state, margin);
         this.storage = state.storage;
         this.margin = margin;
@@ -229,6 +235,9 @@ final class Risk {
     private RejectReason checkOpening(
             Ticket ticket, long price, long quantity, long hold, boolean reduceOnly, boolean mayRest) {
         Instrument perpetual = ticket.instrument();
+        if (ticket.account.id() == backstops.account(Backstops.FUND_ROW) && version.active() >= 7) {
+            return RejectReason.NotPermitted; // Its cap holds only for positions that it has paid for in full.
+        }
         if (!perpetual.trustsIndex(venue.nowNanos()) || margin.isUnpriced(ticket.account.id())) {
             return RejectReason.StaleIndex;
         }
