@@ -1,6 +1,6 @@
 # CE8: A busted close makes the rest of the account pay an isolated loss
 
-Status: open.
+Status: fixed from cluster version 7.
 
 Found by: a tester of version 7's first mends, on real processes.
 
@@ -14,12 +14,16 @@ A bust that reopens an isolated position takes from the cross pool all that the 
 
 ## Fix
 
-None yet, and none has been built. If the cross pool gave only the margin, a profit from a bad price, which the close has paid out to it, would be safe from the bust, and the venue would pay that instead. The core cannot tell the two apart, because it does not know the mark at the time of the trade. The bust would have to state the margin that the close released.
+A position that a bust opens takes only its margin at the trade's price, and what the trade won against the mark of its time. It need then only be healthy, so the venue pays nothing until the loss would have had it liquidated.
+
+The core does not know that mark, and without it a fair close before a fall looks like a close at a bad price. So the request states it, and is rejected with `MarkNeeded` if it matters and is missing. The back office takes it from the history's candle of that minute, as near to the trade's price as the candle allows.
+
+We first meant to have the request state what the close had paid out. That fails for the bust of an opening trade at a bad price, whose profit a later close has paid out.
 
 ## Cost
 
-None.
+The fee balance pays for a gap between the trade and its bust. A program that sends `BustTrade` itself must state the mark when it is asked for.
 
 ## Test
 
-`OwnMarginTest.norDoesABustOfItsClose` is expected to fail.
+`OwnMarginTest.norDoesABustOfItsClose` and the three tests after it failed without the fix.

@@ -1,6 +1,6 @@
 # M12: One wrong price feed of three could set the mark, or stop liquidation
 
-Status: partly fixed. No request makes a perpetual with one feed or two any more. From cluster version 7, one that an earlier release has made [takes only closing orders](UL17-only-a-command-kept-few-feeds-out.md). A wrong price can still liquidate the positions that it has.
+Status: fixed from cluster version 7. No request makes a perpetual with one feed or two any more. One that an earlier release has made [takes only closing orders](UL17-only-a-command-kept-few-feeds-out.md), and does not believe a lone feed.
 
 Found by: a model's test of the rules and a review of the fix for K12, each on real processes.
 
@@ -102,3 +102,10 @@ A condition in the core would have held only from version 6. It would also have 
 So a front end leaves the field alone under `--fault-injection`, which no real venue has. The outside reproductions MG3, KN1 and CO5 list such a book, and now need their venue started with that option.
 
 An administrator can still feed three sessions from one source. No rule can see that.
+
+## A lone feed from an earlier release
+
+`cluster-version` refuses to go beyond version 5 with such a book, but a program's own `SetVersion` does not. Under version 7 its lone feed is now treated like the last of three: it can make a price suspect, and only an operator can set the index.
+That freezes the mark until an operator acts, which we had declined before. It is the choice that the venue already makes whenever one feed is left, and the command never leads there. Two feeds move an index only together, so one of them can hold it still, but cannot have anybody liquidated.
+
+`IntoVersionSevenTest.aLoneFeedFromBeforeItCannotMoveTheMark` failed without that. `PricesTest.norDoThoseOfABooksOnlyFeed` is still expected to fail, for a book that only `--fault-injection` can make.

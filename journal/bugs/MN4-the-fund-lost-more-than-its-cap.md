@@ -16,12 +16,14 @@ The account took over at the book's full leverage, and the fund paid its shortfa
 
 It pays the whole value of what it takes, so no fall can bankrupt it. If a short does, it is deleveraged as if the fund were empty. Deleveraging alone would not have been enough, since the winners can pass their positions on first.
 
-The fund can still pay beyond the cap if a price doubles in a gap and the other side has no profit left, or if staff trade that account with leverage.
+That left three ways beyond the cap, which are closed too. The account takes over no short position, since no payment covers its loss. A lower cap leaves the value of its positions in it, where it used to leave their margin. And staff can only close its positions.
+
+It can still hold a short position from before version 7 or from a bust, and staff can spend its money on a spot book.
 
 ## Cost
 
-A cap takes a tenth as much as it did, on the default terms.
+A cap takes a tenth as much as it did, on the default terms. In a steep rise only firms take positions over, so a venue without any deleverages sooner.
 
 ## Test
 
-`NoGiftsTest.noFallBankruptsTheFundsAccount` and `aRiseThatDoesCostsTheOtherSideAndNotTheRestOfTheFund`.
+`NoGiftsTest.noFallBankruptsTheFundsAccount` and the three tests after it, and `IntoVersionSevenTest.aShortPositionThatTheFundTookBeforeItCostsTheOtherSideAndNotTheRestOfTheFund`.

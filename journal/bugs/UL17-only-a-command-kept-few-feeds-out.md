@@ -14,7 +14,7 @@ The core had no such rule.
 
 ## Fix
 
-When version 7 becomes active, each perpetual with fewer than three feeds takes only closing orders until it has three. Its index goes on moving. Fewer feeds that are declared later can only have passed a front end under `--fault-injection`, and are allowed for tests.
+When version 7 becomes active, each perpetual with fewer than three feeds takes only closing orders until it has three. Two feeds still move its index, and [a lone one does not](M12-one-wrong-feed-of-three.md#a-lone-feed-from-an-earlier-release). Fewer feeds that are declared later can only have passed a front end under `--fault-injection`, and are allowed for tests.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # UL26: A stop-loss can cancel a large account's orders on both sides
 
-Status: open.
+Status: fixed from cluster version 7.
 
 Found by: a list of known bugs, by reading.
 
@@ -14,14 +14,21 @@ An account's orders can be listed only by session and age, and one record may lo
 
 ## Fix
 
-None yet. We considered two ways and built neither. A look that skips the other side has no bound, since that side can have millions. A place that is kept between turns must be in the hashed state, and survive the cancel of the order that it names. A list for each side would do it, and costs every large account's orders another link.
+From version 7 the look passes over the other side, so all that a turn cancels had to go anyway.
 
-That a market close spends all that it can afford is promise 195, and version 7 widens it. A limit keeps it nearer.
+| Way to keep that look bounded | Verdict |
+|---|---|
+| Skip the other side afresh each time | One account with a million bids could stall the venue with each of its stops |
+| Keep a place between turns | It must be hashed, and survive the cancel of its order. Each new stop would still walk all the bids |
+| A ring for each side | Every order of a large account pays for it, and every mass cancel must merge two rings |
+| Lists that are brought up to date only when they are asked (`OrdersBySide`) | Chosen. New orders are always the newest of their ring, so each is visited once, and the order path does not change |
+
+That a market close spends all that it can afford is promise 195. A limit keeps it nearer.
 
 ## Cost
 
-The stop-loss itself always goes ahead, and no money is lost.
+The first such look visits all of the account's orders on the book, and so does the first after a restart. That was not timed. The lists take 12 bytes of heap for each order, and are dropped at a look that finds them twice as long as the venue has orders.
 
 ## Test
 
-`MakingWayTest` has the present rule.
+`MakingWayTest.bidsStayHoweverManyStandBeforeTheOffersThatMustGo` failed without the fix. `ManyOrdersTest` compares the core with the model.
