@@ -297,6 +297,8 @@ public final class KnownVersions {
             .withState("stop.whole")
             .withState("stop.fixed")
             .withState("stop.unfinished")
+            // A FIX request that has overtaken a repeat.
+            .withState("fixReceipt.owesBefore")
             // Busts, delistings and feeds.
             .withState("borneLoss")
             .withState("instrument.clearedAccounts")
