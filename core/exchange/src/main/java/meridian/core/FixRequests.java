@@ -75,7 +75,8 @@ final class FixRequests {
         isUndecided = false;
         isInTurn = input.isWhole(FixRequestDecoder.TEMPLATE_ID, FixRequestDecoder.BLOCK_LENGTH)
                 && session.speaksFix()
-                && request.logon() == engine.moveTo(session.id()).logon()
+                && (state.version.finalised() >= 7 ? Math.abs(request.logon()) : request.logon())
+                        == engine.moveTo(session.id()).logon()
                 && request.msgSeqNum() > engine.received()
                 && request.kind() != FixRequestKind.None
                 && (request.kind() != FixRequestKind.Leverage || state.version.finalised() >= 6)
@@ -85,6 +86,9 @@ final class FixRequests {
             return;
         }
         engine.setReceived(request.msgSeqNum());
+        if (request.logon() < 0) {
+            state.fixReceipts.setOwesBefore(session.id(), request.msgSeqNum());
+        }
         account.moveTo(session.account());
         deadlineNanos = input.deadline();
         flaw = findFlaw(session, request.kind());

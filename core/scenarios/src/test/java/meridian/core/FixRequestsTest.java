@@ -342,13 +342,36 @@ class FixRequestsTest {
     }
 
     @Test
-    void onlyAResetLowersWhatHasBeenReceived() {
+    void aRequestThatOvertookARepeatLeavesEachLaterFrontEndInDoubtUntilOneHasMadeIt() {
+        logon = -logon;
         buy("a", 5, 98);
+        logon = -logon;
+        assertThat(alice.openOrders()).isOne();
+        sayActedOn(1); // From before the Reject.
+
+        assertThat(mayHaveLostRejects(3)).isTrue();
+        assertThat(mayHaveLostRejects(4)).isTrue();
+        sayActedOn(4);
+        assertThat(mayHaveLostRejects(5)).isFalse();
+    }
+
+    private void sayActedOn(long received) {
         send.write(new ReserveClearingNumberEncoder()::wrapAndApplyHeader)
                 .sessionId(alice.session())
                 .logon(logon)
-                .received(1);
+                .received(received);
         send.service(Sender.NODE);
+    }
+
+    private boolean mayHaveLostRejects(long number) {
+        logOn(number, Flag.No);
+        return exchange.numbersFell();
+    }
+
+    @Test
+    void onlyAResetLowersWhatHasBeenReceived() {
+        buy("a", 5, 98);
+        sayActedOn(1);
         logOn(2, Flag.No);
         hears("logon No: received 2, origin 0");
         logOn(1, Flag.Yes);

@@ -108,8 +108,10 @@ public final class ClearingFirms {
         boolean accepted = (bar == LogonBar.None || repeatsNotice || (bar == LogonBar.HistoryLost && !resets))
                 && isValid(compId)
                 && (resets || (isInTurn && (fixed[0] == 0 || Arrays.equals(fixed, compId))));
-        boolean numbersFell =
-                accepted && !resets && session.logon() != 0 && logon.msgSeqNum() <= Math.max(1, session.received());
+        boolean numbersFell = accepted
+                && !resets
+                && session.logon() != 0
+                && (logon.msgSeqNum() <= Math.max(1, session.received()) || delivery.owesRepeats(session));
         if (accepted) {
             delivery.onLogon(session);
             if (isTraders || logon.fixesCompId() == Flag.Yes) {
@@ -204,6 +206,7 @@ public final class ClearingFirms {
             session.setReceived(reservation.received());
         }
         if (hasSession) {
+            delivery.onActedOn(session, reservation.received());
             delivery.onReceipt(session, reservation.confirmed());
         }
         if (reservation.token() < 0) {

@@ -28,6 +28,20 @@ final class FixDelivery {
         if (state.version.active() >= 6 && session.logon() == 0) {
             receipts.setFirstUnconfirmed(session.id(), 1);
         }
+        if (owesRepeats(session)) {
+            receipts.setOwesBefore(session.id(), 1); // The engine's numbers may have fallen.
+        }
+    }
+
+    boolean owesRepeats(ClearingSession session) {
+        return receipts.owesBefore(session.id()) != 0;
+    }
+
+    /** A front end says how far it has acted only while it owes no repeat. */
+    void onActedOn(ClearingSession session, long msgSeqNum) {
+        if (msgSeqNum >= receipts.owesBefore(session.id())) {
+            receipts.setOwesBefore(session.id(), 0);
+        }
     }
 
     /** Until an engine has shown that it holds nothing lost, its receipt may be for other messages under the same numbers. */
@@ -52,6 +66,7 @@ final class FixDelivery {
      */
     void onReset(ClearingSession session, boolean isTested) {
         int id = session.id();
+        receipts.setOwesBefore(id, 0);
         long first = receipts.firstUnconfirmed(id) != 0 ? receipts.firstUnconfirmed(id) : origins.of(id) + 2;
         if (state.version.active() < 6 || first > lastReportOrRepeat(id)) {
             origins.put(id, nextNumber(id) - 1);

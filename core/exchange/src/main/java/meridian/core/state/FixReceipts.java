@@ -11,6 +11,7 @@ public final class FixReceipts extends DenseTable {
     private static final Column FIRST_UNCONFIRMED = LAYOUT.number("firstUnconfirmed");
     private static final Column RESET_AT = LAYOUT.number("resetAt");
     private static final Column LAST_REPEAT = LAYOUT.number("lastRepeat");
+    private static final Column OWES_BEFORE = LAYOUT.number("owesBefore");
 
     FixReceipts(Store store, PassingState passing) {
         super(store, LAYOUT);
@@ -35,6 +36,17 @@ public final class FixReceipts extends DenseTable {
 
     public void setLastRepeat(int session, long number) {
         set(insert(session), LAST_REPEAT, number);
+    }
+
+    /** Unless it is 0, one of the engine's messages before this MsgSeqNum may be a Reject that has had no repeat. */
+    public long owesBefore(int session) {
+        return exists(session) ? get(session, OWES_BEFORE) : 0;
+    }
+
+    public void setOwesBefore(int session, long msgSeqNum) {
+        if (msgSeqNum != owesBefore(session)) {
+            set(insert(session), OWES_BEFORE, msgSeqNum);
+        }
     }
 
     /** Reports before this number of the stream may have been sent under the MsgSeqNums that the last reset ended. */

@@ -39,6 +39,7 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 public final class Clearing extends FrontEnd {
     private static final int VERSION_OF_ORDER_ENTRY = 4;
     private static final int VERSION_OF_LEVERAGE = 6;
+    private static final int VERSION_OF_OWED_REPEATS = 7;
     private static final int MAX_UNCOMMITTED_BYTES = 64 << 10;
 
     /** Well within what a {@link Session} takes for a stall of its thread. */
@@ -255,6 +256,11 @@ public final class Clearing extends FrontEnd {
     /** Until then the core would not count such a message as received. */
     boolean takesLeverage() {
         return node.finalVersion() >= VERSION_OF_LEVERAGE;
+    }
+
+    /** Whether a request can tell the core that it has overtaken a repeat. */
+    boolean notesOwedRepeats() {
+        return node.finalVersion() >= VERSION_OF_OWED_REPEATS;
     }
 
     boolean takesOrders() {

@@ -72,6 +72,7 @@ final class OrderFlow implements SessionListener {
     private boolean cancelsOnDisconnect;
     private long polledNanos;
     private long pausedUntilNanos;
+    private boolean owesRepeats;
 
     /** Whether it has outlived its connection. */
     private boolean isFinishing;
@@ -106,8 +107,9 @@ final class OrderFlow implements SessionListener {
         outcomesAreAwaited = areAwaited;
     }
 
-    /** No request goes on before then, unless this is called again. */
-    void pauseUntil(long untilNanos) {
+    /** No request goes on before then, unless this is called again. One that does while repeats are owed says so. */
+    void pauseUntil(long untilNanos, boolean forRepeats) {
+        owesRepeats = forRepeats;
         pausedUntilNanos = untilNanos;
     }
 
@@ -346,7 +348,7 @@ final class OrderFlow implements SessionListener {
         int length = writer.write(
                 request,
                 listings,
-                logon,
+                owesRepeats && clearing.notesOwedRepeats() ? -logon : logon,
                 request.sent == null ? 0 : session.observedAt(engineClock.earliestNanos(request.sent)));
         boolean hasRoom = session.hasRoomFor(writer.buffer, 0, length);
         if (hasRoom) {

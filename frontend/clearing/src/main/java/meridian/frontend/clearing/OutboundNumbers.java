@@ -40,6 +40,7 @@ final class OutboundNumbers {
     private Cursor cursor;
     private Cursor originals;
     private ExpiredNumbers expired;
+    private EarlierResets resets;
 
     /** Null unless the engine has been, or is about to be, asked for what it sent before its Logon. */
     private SessionMessage askForMissed;
@@ -98,6 +99,8 @@ final class OutboundNumbers {
         cursor = new Cursor(connection, engine.stream(), highestSent + 1);
         originals = new Cursor(connection, engine.stream(), number);
         expired = new ExpiredNumbers(new Cursor(connection, engine.stream(), number));
+        boolean mayBeForgotten = answer.firstUnconfirmed() == 0 && logon.isForOrders() && !logon.resets();
+        resets = new EarlierResets(connection, new Cursor(connection, engine.stream(), number), answer, mayBeForgotten);
         if (connection.probation() == null
                 && logon.nextExpected() != 0
                 && era.base() + logon.nextExpected() <= Math.min(lastUsed - 1, era.last())) {
@@ -153,6 +156,7 @@ final class OutboundNumbers {
             // A range still being resent is merged with the new one: too much is harmless, too little is not.
             cursor.seek(resendThrough > 0 ? Math.min(from, cursor.next()) : from);
             expired.stop();
+            resets.onResendFrom(from);
             redelivery.onResendRequest(from);
             resendThrough = Math.max(resendThrough, end);
             presumed = 0;
@@ -220,6 +224,7 @@ final class OutboundNumbers {
             cursor.stop();
             originals.stop();
             expired.stop();
+            resets.stop();
             redelivery.close();
         }
     }
@@ -231,6 +236,9 @@ final class OutboundNumbers {
     }
 
     int sendSome(long nowNanos) {
+        if (!resets.isKnown(nowNanos)) {
+            return 0;
+        }
         int sent = 0;
         int most = MESSAGES_PER_TURN * clearing.turnsOfThisCycle();
         while (sent < most
@@ -323,7 +331,7 @@ final class OutboundNumbers {
         boolean sent = true;
         if (ClearingStream.isReport(message, offset)) {
             sent = notice.admit(message, offset)
-                    && sendReport(number, number < answer.resetAt(), message, offset, nowNanos);
+                    && sendReport(number, resets.hasRepeated(number), message, offset, nowNanos);
         } else if (queue.isOurs(message, offset)) {
             sendOwn(number);
         } else if (ClearingStream.token(message, offset) < 0 && !logon.lifelong()) {

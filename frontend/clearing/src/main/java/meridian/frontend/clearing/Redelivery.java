@@ -8,6 +8,9 @@ import meridian.frontend.common.Cursor;
  * have been lost. The core hears how far the engine has got only while none is owed.
  */
 final class Redelivery {
+    /** For a session from before cluster version 6, whose whole life has no receipt. No engine is so far behind with its Rejects. */
+    private static final int MOST_WITHOUT_A_RECEIPT = 10_000;
+
     final Repeats repeats = new Repeats();
     final Receipts receipts;
 
@@ -81,8 +84,8 @@ final class Redelivery {
     /** The same for all before this number of the stream. */
     void doubtBefore(long end) {
         long first = Math.max(answer.firstUnconfirmed(), receipts.confirmed());
-        if (answer.keepsReceipts() && first > 0) {
-            doubted.add(first, end);
+        if (answer.keepsReceipts()) {
+            doubted.add(first > 0 ? first : Math.max(answer.origin() + 1, end - MOST_WITHOUT_A_RECEIPT), end);
             connection.serveSoon();
         }
     }

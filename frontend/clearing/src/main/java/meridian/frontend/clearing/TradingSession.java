@@ -181,7 +181,8 @@ final class TradingSession extends SequencedSession {
         // A request tells the core that every message before it has been dealt with, so it must not overtake the repeat
         // for a Reject.
         owedNothingNanos = reports.owesRepeats() ? owedNothingNanos : nowNanos;
-        orders.pauseUntil(reports.owesRepeats() ? owedNothingNanos + REPEAT_PATIENCE_NANOS : nowNanos);
+        orders.pauseUntil(
+                reports.owesRepeats() ? owedNothingNanos + REPEAT_PATIENCE_NANOS : nowNanos, reports.owesRepeats());
         return isLoggedOn() && connection.isServed()
                 ? work + orders.poll(reports.answer().number(), this, nowNanos)
                 : work;

@@ -45,13 +45,21 @@ abstract class DropCopyScene {
     static final String NOT_REACHED = "cannot resume: you expect a number that this session has not reached. Set it to"
             + " the one after the last that you have had from this session, which is at most 3";
 
-    final ScriptedVenue venue = new ScriptedVenue(2);
+    final ScriptedVenue venue;
     List<InetSocketAddress> frontEnds;
     long firmsClockErrorNanos;
     long firmsLastNumber;
     String firmsName = "FIRM";
     String firmsTarget = Fix.VENUE;
     int firmsFrontEnd;
+
+    DropCopyScene() {
+        this(new ScriptedVenue(2));
+    }
+
+    DropCopyScene(ScriptedVenue venue) {
+        this.venue = venue;
+    }
 
     @BeforeEach
     void twoFirmsHaveADepositAndAFillEach() {

@@ -50,6 +50,7 @@ import meridian.protocol.sbe.ListInstrumentEncoder;
 import meridian.protocol.sbe.MassCancelEncoder;
 import meridian.protocol.sbe.MessageHeaderEncoder;
 import meridian.protocol.sbe.NewOrderEncoder;
+import meridian.protocol.sbe.NodeAliveEncoder;
 import meridian.protocol.sbe.OpenAccountEncoder;
 import meridian.protocol.sbe.OpenClearingSessionEncoder;
 import meridian.protocol.sbe.OpenSessionEncoder;
@@ -59,6 +60,7 @@ import meridian.protocol.sbe.RiskAliveEncoder;
 import meridian.protocol.sbe.SessionKind;
 import meridian.protocol.sbe.SetInstrumentStatusEncoder;
 import meridian.protocol.sbe.SetSenderCompIdEncoder;
+import meridian.protocol.sbe.SetVersionEncoder;
 import meridian.protocol.sbe.Side;
 import meridian.protocol.sbe.TimeInForce;
 import meridian.protocol.sbe.TimelineCause;
@@ -117,22 +119,26 @@ final class ScriptedVenue implements Clock, Network {
     private long riskAliveNanos;
 
     ScriptedVenue(int instruments) {
-        this(instruments, false);
+        this(instruments, false, KnownVersions.ALL.newest());
+    }
+
+    static ScriptedVenue foundedOn(int version, int instruments) {
+        return new ScriptedVenue(instruments, false, version);
     }
 
     /** Other people's engines compare the venue's time with their own clocks. */
     static ScriptedVenue withRealVenueTime(int instruments) {
-        return new ScriptedVenue(instruments, true);
+        return new ScriptedVenue(instruments, true, KnownVersions.ALL.newest());
     }
 
-    private ScriptedVenue(int instruments, boolean hasRealVenueTime) {
+    private ScriptedVenue(int instruments, boolean hasRealVenueTime, int version) {
         this.hasRealVenueTime = hasRealVenueTime;
         byte[] credential = Credential.of(PASSWORD);
         submit(
                 RecordKind.SERVICE,
                 1,
                 blank(new GenesisEncoder())
-                        .clusterVersion(KnownVersions.ALL.newest())
+                        .clusterVersion(version)
                         .rules((short) 1)
                         .witnesses(0, (short) 1)
                         .putCredential(credential, 0, credential.length));
@@ -263,6 +269,18 @@ final class ScriptedVenue implements Clock, Network {
     void startTimelineWithPrice(long id) {
         startTimeline(id);
         indexPrice(1, MID);
+    }
+
+    void switchTo(int version) {
+        submit(
+                RecordKind.SERVICE,
+                1,
+                blank(new NodeAliveEncoder())
+                        .incarnation(1)
+                        .oldestRules((short) 1)
+                        .newestRules((short) 2)
+                        .newestVersion(KnownVersions.ALL.newest()));
+        request(OPERATOR, blank(new SetVersionEncoder()).clusterVersion(version));
     }
 
     void changePassword(int sessionId, String password) {
@@ -491,7 +509,7 @@ final class ScriptedVenue implements Clock, Network {
                         ClearingLogonAnsweredEncoder.firstUnconfirmedEncodingOffset());
             default -> List.of();
         };
-        for (int field : fields) {
+        for (int field : by == 0 ? List.<Integer>of() : fields) {
             long number = message.getLong(Envelope.HEADER_BYTES + field);
             new UnsafeBuffer(message).putLong(Envelope.HEADER_BYTES + field, number == 0 ? 0 : number + by);
         }

@@ -118,7 +118,7 @@ public final class ClusterVersionCommand extends OperatorCommand {
                     "cluster version " + version + " counts more memory for sessions and spot bids, and would leave"
                             + " no room for orders. Give the replicas a larger heap first: see docs/runbooks/venue-near-capacity.md");
         }
-        if (version == 6 && furthestReplica(nodes).number("cluster_version") < version) {
+        if (version >= 6 && furthestReplica(nodes).number("cluster_version") < version) {
             refuseTooFewFeeds();
         }
         try {
