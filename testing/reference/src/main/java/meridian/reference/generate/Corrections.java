@@ -59,6 +59,7 @@ final class Corrections {
                         .buyerId(dice.spoilInt(buyer))
                         .sellerId(dice.spoilInt(seller))
                         .buyerFee(dice.spoil(trade.buyerFee()))
-                        .sellerFee(dice.spoil(trade.sellerFee())));
+                        .sellerFee(dice.spoil(trade.sellerFee()))
+                        .markPrice(dice.oneIn(3) ? 0 : dice.spoil(trade.price() / 100 * dice.between(90, 110))));
     }
 }

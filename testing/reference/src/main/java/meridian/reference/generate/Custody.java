@@ -36,6 +36,13 @@ final class Custody {
             "#E0",
             "#" + "7".repeat(200),
             "-",
+            "=#",
+            "-#",
+            "+#-1",
+            "@#",
+            "-(ab#)%",
+            "-#a1",
+            "+abcd#",
             "0x");
 
     private static final List<String> DATES = List.of(

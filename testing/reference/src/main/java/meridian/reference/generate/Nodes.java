@@ -249,7 +249,7 @@ final class Nodes {
     /** Mostly it is current. */
     void riskAlive() {
         long seenNanos = dice.spoils() ? tape.oddTime() : tape.nowNanos - dice.oneOf(0, 0, 2_000) * Tape.MILLISECOND;
-        service(tape.start(new RiskAliveEncoder()).seenTime(seenNanos));
+        service(tape.start(new RiskAliveEncoder()).seenTime(seenNanos).stateTime(tape.nowNanos));
     }
 
     /** Until the last moment at which a risk replica that has just spoken counts as current, or just after it. */

@@ -119,9 +119,12 @@ final class Account {
     }
 
     /** Those that the venue looks at for plain ones. */
-    List<Order> firstOrdersOn(Instrument instrument) {
+    List<Order> firstOrdersOn(Instrument instrument, Side side) {
+        boolean onlyThatSide = venue.version >= 7 && openOrders > Cancelling.MAX_PER_RECORD;
+        venue.countIf(onlyThatSide, Case.OTHER_SIDE_PASSED_OVER);
         return sessions.stream()
                 .flatMap(session -> session.ordersOn(instrument.id).sorted(Order.BY_ID))
+                .filter(order -> !onlyThatSide || order.side == side)
                 .limit(Cancelling.MAX_PER_RECORD)
                 .toList();
     }

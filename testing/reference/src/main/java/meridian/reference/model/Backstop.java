@@ -54,7 +54,8 @@ final class Backstop {
             long fees = marginAsset == null ? 0 : marginAsset.fees;
             requireAtMost(amount, venue.cover() - fees, RejectReason.InsufficientFunds);
         } else {
-            amount = -Math.min(-amount, account.available());
+            long most = venue.version >= 7 ? Math.max(0, account.equity() - worth(account, null)) : Long.MAX_VALUE;
+            amount = -Numbers.least(-amount, account.available(), most);
             venue.countIf(amount < 0, Case.CAP_GOES_BACK_TO_THE_FUND);
         }
         venue.insuranceFund -= amount;
@@ -120,14 +121,19 @@ final class Backstop {
             return false;
         }
         if (venue.version >= 7 && taker == ofFund) {
-            long elsewhere = taker.cross.sum(other ->
-                    other == position ? 0 : other.instrument.up(other.instrument.mark(), Math.abs(other.size)));
-            if (taker.equity() - book.slack() < book.up(book.mark(), reach) + elsewhere) {
+            if (taker.equity() - book.slack() < book.up(book.mark(), reach) + worth(taker, position)
+                    || (side == Side.Sell && quantity + position.sells > position.size)) {
                 return false;
             }
         }
         long more = position.initialMargin(Math.max(reach, position.exposure())) - position.initialMargin();
         return taker.equity() - book.slack() >= taker.initial() + more;
+    }
+
+    /** Of the cross pool's positions at their marks. */
+    private static long worth(Account account, Position except) {
+        return account.cross.sum(
+                each -> each == except ? 0 : each.instrument.up(each.instrument.mark(), Math.abs(each.size)));
     }
 
     private Account named(int id) {

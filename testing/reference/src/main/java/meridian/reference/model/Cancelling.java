@@ -170,7 +170,7 @@ final class Cancelling {
                         || venue.releasing
                         || order.account.openOrders - (imposed ? 0 : 1) < OpenOrders.LARGE_ACCOUNT)
                 && position.plain(side) > (order.reduceOnly ? 0 : incoming);
-        List<Order> lookedAt = plainToo ? order.account.firstOrdersOn(order.instrument) : List.of();
+        List<Order> lookedAt = plainToo ? order.account.firstOrdersOn(order.instrument, order.side) : List.of();
         Stream<Order> plain =
                 lookedAt.stream().filter(other -> other != order && other.side == side && other.isPlainAndActive());
         for (Order other : Account.ranked(Stream.concat(reduceOnly.stream(), plain), venue.versionChangedAt)) {

@@ -88,6 +88,7 @@ final class Clearing {
             session.received = reservation.received() > (session.speaksFix ? session.received : 0)
                     ? reservation.received()
                     : session.received;
+            session.owesBefore = reservation.received() >= session.owesBefore ? 0 : session.owesBefore;
             takeReceipt(session, reservation.confirmed());
         } else if (reservation.token() >= 0) {
             return;

@@ -7,6 +7,7 @@ import static meridian.reference.model.Rejection.require;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import meridian.protocol.sbe.BustTradeDecoder;
 import meridian.protocol.sbe.CancelReason;
 import meridian.protocol.sbe.ChangeCause;
@@ -29,9 +30,16 @@ final class Corrections {
      * @param most what a bust may pay
      */
     private record Payment(
-            Account account, int assetId, Gathering gathering, long topUp, long most, long toFees, long toFund) {
+            Account account,
+            int assetId,
+            Gathering gathering,
+            long topUp,
+            long most,
+            long toFees,
+            long toFund,
+            boolean needsMark) {
         Payment(Account account, int assetId, Gathering gathering, long topUp) {
-            this(account, assetId, gathering, topUp, Long.MAX_VALUE, 0, 0);
+            this(account, assetId, gathering, topUp, Long.MAX_VALUE, 0, 0, false);
         }
 
         long amount() {
@@ -113,6 +121,10 @@ final class Corrections {
                 : onSpot(trade, book, buyer, seller);
         boolean areRelatives = venue.version >= 7 && buyer.head() == seller.head();
         for (Payment payment : payments) {
+            if (payment.needsMark) {
+                venue.count(Case.BUST_NEEDS_THE_MARK);
+                throw new Rejection(RejectReason.MarkNeeded, payment.account.id);
+            }
             long most = areRelatives ? 0 : payment.most;
             if (payment.amount() > most) {
                 venue.count(Case.BUST_WOULD_PAY_MARGIN);
@@ -155,6 +167,7 @@ final class Corrections {
         long quantity = trade.quantity();
         if (!between(trade.executionId(), 1, venue.lastExecutionId)
                 || !between(price, 1, book.maxPrice)
+                || !between(trade.markPrice(), 0, book.maxPrice)
                 || !between(quantity, 1, book.maxQuantity)
                 || !between(trade.notional(), book.down(price, quantity), book.up(price, quantity))) {
             return false;
@@ -230,35 +243,62 @@ final class Corrections {
         long toFees = Numbers.clamp(whole, 0, owedToFees);
         long toFund = Numbers.clamp(whole - toFees, 0, owedToFund);
         long gain = whole - toFees - toFund;
-        long lack = Math.max(
+        long withoutInitial = Math.max(
                 lack(equity, gain, 0),
-                Math.max(
-                        lack(
-                                equity - pool.listed(),
-                                gain,
-                                position.listedInitialMargin(after) - position.listedInitialMargin(before)),
-                        lack(
-                                equity - pool.maintenance(),
-                                gain,
-                                position.maintenanceMargin(after) - position.maintenanceMargin(before))));
+                lack(
+                        equity - pool.maintenance(),
+                        gain,
+                        position.maintenanceMargin(after) - position.maintenanceMargin(before)));
+        long lack = Math.max(
+                withoutInitial,
+                lack(
+                        equity - pool.listed(),
+                        gain,
+                        position.listedInitialMargin(after) - position.listedInitialMargin(before)));
         if (size == 0 && pool.positions() == 1) {
             lack = Math.max(lack, -(equity + gain));
+        }
+        long allowance = allowance(trade, position, change);
+        if (lack > allowance) {
+            venue.count(Case.BUST_KEPT_TO_ITS_ALLOWANCE);
+            lack = Math.max(allowance, withoutInitial);
         }
         long topUp = 0;
         if (position.isIsolated()) {
             long atChosenRate =
                     lack(equity - pool.initial(), gain, position.initialMargin(after) - position.initialMargin(before));
-            topUp = Numbers.clamp(
-                    account.freeAtListedRates(MARGIN_ASSET), 0, after > before ? Math.max(lack, atChosenRate) : lack);
+            long wanted = after > before ? Math.max(lack, atChosenRate) : lack;
+            topUp = Numbers.clamp(account.freeAtListedRates(MARGIN_ASSET), 0, Math.min(wanted, allowance));
         }
         Gathering gathering = new Gathering(
                 account,
                 MARGIN_ASSET,
-                Math.max(0, lack - topUp),
+                Math.max(0, Math.min(lack, allowance) - topUp),
                 otherSide,
                 pool,
                 earlier == null ? null : earlier.gathering);
-        return new Payment(account, MARGIN_ASSET, gathering, topUp, Math.max(0, -whole), toFees, toFund);
+        gathering.alsoLacks(Math.max(0, lack - allowance));
+        boolean needsMark = lack > allowance && trade.markPrice() == 0;
+        return new Payment(account, MARGIN_ASSET, gathering, topUp, Math.max(0, -whole), toFees, toFund, needsMark);
+    }
+
+    /** The most that the customer's other money gives to an isolated position which the bust opens or adds to. */
+    private static long allowance(BustTradeDecoder trade, Position position, long change) {
+        long size = Math.abs(position.size + change);
+        long added = Long.signum(position.size + change) == Long.signum(change) ? Math.min(size, Math.abs(change)) : 0;
+        if (!position.isIsolated() || added == 0) {
+            return Long.MAX_VALUE;
+        }
+        Instrument book = position.instrument;
+        LongUnaryOperator margin = quantity -> quantity == 0
+                ? 0
+                : Numbers.ceil(book.up(trade.price(), quantity), position.initialRate(quantity), 10_000) + book.slack();
+        long windfall = change < 0
+                ? book.up(trade.markPrice(), trade.quantity()) - trade.notional()
+                : trade.notional() - book.down(trade.markPrice(), trade.quantity());
+        return margin.applyAsLong(size)
+                - margin.applyAsLong(size - added)
+                + (trade.markPrice() == 0 ? 0 : Math.max(0, windfall));
     }
 
     /** What keeps a pool that is so far above some margin from ending further below it than it was. */

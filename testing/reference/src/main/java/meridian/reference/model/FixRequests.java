@@ -75,8 +75,9 @@ final class FixRequests {
         FixRequestDecoder request = new FixRequestDecoder()
                 .wrap(bytes, 0, FixRequestDecoder.BLOCK_LENGTH, FixRequestDecoder.SCHEMA_VERSION);
         FixRequestKind kind = request.kind();
+        boolean overtakes = venue.finalVersion >= 7 && request.logon() < 0;
         if (!session.speaksFix
-                || request.logon() != session.logon
+                || (overtakes ? -request.logon() : request.logon()) != session.logon
                 || request.msgSeqNum() <= session.received
                 || !Numbers.isKnown(kind)
                 || kind == FixRequestKind.None
@@ -85,6 +86,7 @@ final class FixRequests {
             return;
         }
         session.received = request.msgSeqNum();
+        session.owesBefore = overtakes ? request.msgSeqNum() : session.owesBefore;
         String tag =
                 kind == FixRequestKind.NewOrder || kind == FixRequestKind.Replace ? Tags.text(request::clOrdId) : "";
         Order repeated = venue.tags.takerOf(session.account, tag);

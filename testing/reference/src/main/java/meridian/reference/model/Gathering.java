@@ -53,6 +53,11 @@ final class Gathering {
         }
     }
 
+    /** Adds what nobody may be asked for. */
+    void alsoLacks(long amount) {
+        lacking += amount;
+    }
+
     long stillLacking() {
         return lacking;
     }

@@ -27,6 +27,7 @@ import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.sbe.ReserveClearingNumberDecoder;
 import meridian.protocol.sbe.ReverseDepositDecoder;
+import meridian.protocol.sbe.RiskAliveDecoder;
 import meridian.protocol.sbe.SetFeeTierDecoder;
 import meridian.protocol.sbe.SetInstrumentStatusDecoder;
 import meridian.protocol.sbe.SetLimitsDecoder;
@@ -86,7 +87,11 @@ final class Layouts {
                 WithdrawDecoder.referenceTextEncodingOffset(),
                 WithdrawDecoder.unlessEncodingOffset());
         appended(ReverseDepositDecoder.TEMPLATE_ID, ReverseDepositDecoder.unlessEncodingOffset());
-        appended(BustTradeDecoder.TEMPLATE_ID, BustTradeDecoder.unlessEncodingOffset());
+        appended(
+                BustTradeDecoder.TEMPLATE_ID,
+                BustTradeDecoder.unlessEncodingOffset(),
+                BustTradeDecoder.markPriceEncodingOffset());
+        appended(RiskAliveDecoder.TEMPLATE_ID, RiskAliveDecoder.stateTimeEncodingOffset());
         appended(FundInsuranceDecoder.TEMPLATE_ID, FundInsuranceDecoder.referenceTextEncodingOffset());
         appended(
                 OpenSessionDecoder.TEMPLATE_ID,
@@ -121,6 +126,7 @@ final class Layouts {
             case DepositDecoder.TEMPLATE_ID -> DepositDecoder.unlessEncodingOffset();
             case WithdrawDecoder.TEMPLATE_ID -> WithdrawDecoder.unlessEncodingOffset();
             case ReverseDepositDecoder.TEMPLATE_ID -> ReverseDepositDecoder.unlessEncodingOffset();
+            case RiskAliveDecoder.TEMPLATE_ID -> RiskAliveDecoder.stateTimeEncodingOffset();
             case BustTradeDecoder.TEMPLATE_ID -> BustTradeDecoder.unlessEncodingOffset();
             default -> message.sbeBlockLength();
         };

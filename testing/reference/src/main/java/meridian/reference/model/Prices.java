@@ -47,7 +47,10 @@ final class Prices {
 
         Feeds feeds = instrument.feeds;
         boolean operator = sender.kind == SessionKind.Operator;
-        require(!operator || feeds.sessionIds.isEmpty() || !feeds.haveQuorum(venue.nowNanos), RejectReason.QuorumAlive);
+        boolean unbelieved = instrument.hasTooFewFeeds && feeds.sessionIds.size() == 1;
+        require(
+                !operator || unbelieved || feeds.sessionIds.isEmpty() || !feeds.haveQuorum(venue.nowNanos),
+                RejectReason.QuorumAlive);
         require(operator || feeds.sessionIds.contains(sender.id), RejectReason.UndeclaredFeed);
         long observedAt = checkedTime(sender, request.observedAt());
         Price price = new Price(request.price(), Math.min(observedAt, venue.nowNanos), venue.nowNanos);
@@ -55,9 +58,10 @@ final class Prices {
             feeds.lastPrices.put(sender.id, price);
         }
         venue.countIf(operator && !feeds.sessionIds.isEmpty(), Case.PRICE_BY_HAND_WITHOUT_QUORUM);
-        if (operator || feeds.sessionIds.size() == 1) {
+        venue.countIf(unbelieved && !operator, Case.LONE_FEED_NOT_BELIEVED);
+        if (operator || (feeds.sessionIds.size() == 1 && !unbelieved)) {
             judgeByItself(instrument, price);
-        } else if (feeds.haveQuorum(venue.nowNanos)) {
+        } else if (!unbelieved && feeds.haveQuorum(venue.nowNanos)) {
             vote(instrument, price);
         } else {
             hearWithoutQuorum(instrument, price);

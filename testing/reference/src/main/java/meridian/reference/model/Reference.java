@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 
 /** The two fields in which a transfer may give its reference (section 9). */
@@ -44,6 +45,20 @@ record Reference(long given, String text) {
                 && parts[0].matches("[+-]?\\d+([.,]\\d*)?")
                 && parts[1].matches("[+-]?\\d+")
                 && (parts[0].contains(".") || parts[0].contains(",") || !Character.isDigit(parts[1].charAt(0)));
+    }
+
+    boolean isFormula() {
+        if (text.length() < 2 || text.startsWith("=")) {
+            return text.length() >= 2;
+        }
+        String rest = text.substring(1);
+        if ("+-@".indexOf(text.charAt(0)) < 0 || (!text.startsWith("@") && rest.matches("[\\d.,]+"))) {
+            return false;
+        }
+        // Each token is a run of letters with the digits around it.
+        return rest.matches(".*[\\d%)]")
+                && Arrays.stream(rest.split("[ .,+*/^%()-]"))
+                        .allMatch(token -> token.matches("\\d*|[A-Za-z]{1,3}\\d+"));
     }
 
     /** Null if it has none. */

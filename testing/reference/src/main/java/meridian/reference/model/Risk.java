@@ -96,6 +96,10 @@ final class Risk {
 
     private void checkOpening(Order order) {
         Instrument instrument = order.instrument;
+        venue.check(
+                venue.version < 7 || !venue.backstop.isTheFunds(order.account),
+                RejectReason.NotPermitted,
+                Case.FUNDS_ACCOUNT_CANNOT_OPEN);
         require(instrument.indexIsTrusted(venue.nowNanos), RejectReason.StaleIndex);
         venue.check(!order.account.isUnpriced(venue), RejectReason.StaleIndex, Case.UNPRICED_OPENING_ELSEWHERE);
         require(instrument.feeds.haveQuorum(venue.nowNanos), RejectReason.NoPriceQuorum);

@@ -62,6 +62,7 @@ final class Session {
     long sinceLastReport;
     long logon;
     long received;
+    long owesBefore;
     long resumeLimit;
     long reportsKept;
     long origin;

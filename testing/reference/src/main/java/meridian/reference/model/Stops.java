@@ -219,7 +219,7 @@ final class Stops {
 
     /** Returns how many it has looked at. */
     private int clearFirstOrders(Order stop) {
-        List<Order> first = stop.account.firstOrdersOn(stop.instrument);
+        List<Order> first = stop.account.firstOrdersOn(stop.instrument, stop.side);
         List<Order> plain = first.stream().filter(Order::isPlainAndActive).toList();
         List<Order> spared = plain.stream()
                 .filter(order -> order.isStopLossReleasedAfter(venue.versionChangedAt))

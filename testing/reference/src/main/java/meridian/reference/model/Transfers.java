@@ -191,6 +191,8 @@ final class Transfers {
             venue.count(Case.REFERENCE_READ_AS_A_DATE);
             checkNotSimilar(day, Shape.ofDays(likeness.text()), contents);
         }
+        venue.check(
+                venue.version < 7 || !likeness.isFormula(), RejectReason.FormulaAsReference, Case.FORMULA_AS_REFERENCE);
         venue.memory.check(counts -> count(counts, likeness, contents, toReserve.size()));
     }
 

@@ -30,7 +30,7 @@ final class Way {
     }
 
     void clearOfPlainOrders(boolean stopLosses, long versionChangedAt) {
-        List<Order> first = order.account.firstOrdersOn(order.instrument);
+        List<Order> first = order.account.firstOrdersOn(order.instrument, order.side);
         first.stream()
                 .filter(other -> other.side == order.side && other.isPlainAndActive())
                 .filter(other -> other.isStopLossReleasedAfter(versionChangedAt) == stopLosses)
@@ -55,7 +55,8 @@ final class Way {
     /** Returns whether that took plain orders which were not looked at. */
     boolean clearOfExcess(long quantity, long versionChangedAt) {
         Position position = order.position;
-        List<Order> first = position.plain(order.side) > 0 ? order.account.firstOrdersOn(order.instrument) : List.of();
+        List<Order> first =
+                position.plain(order.side) > 0 ? order.account.firstOrdersOn(order.instrument, order.side) : List.of();
         lookedAt += first.size();
         List<Order> plain = first.stream()
                 .filter(other -> other.side == order.side && other.isPlainAndActive() && !displaced.contains(other))
