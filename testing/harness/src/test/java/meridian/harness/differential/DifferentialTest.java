@@ -92,6 +92,8 @@ class DifferentialTest {
                                     && value != RejectReason.ClocksInDoubt
                                     && value != RejectReason.AlreadyRefused
                                     && value != RejectReason.LossUnpaid
+                                    && value != RejectReason.FormulaAsReference
+                                    && value != RejectReason.MarkNeeded
                                     && !OF_VERSION_FIVE.contains(value)
                                     && !OF_VERSION_SIX.contains(value)
                                     && !OF_VERSION_SEVEN.contains(value)))

@@ -262,7 +262,10 @@ final class Clearing {
             session.setBackBefore = 0;
             resetNumbers(session, logon.tested() == Flag.Yes);
         }
-        accept(session, logon, logon.resets() != Flag.Yes && haveNumbersFallen(session, logon));
+        session.owesBefore = logon.resets() == Flag.Yes || session.owesBefore == 0 ? 0 : 1;
+        boolean owes = session.owesBefore != 0;
+        venue.countIf(owes, Case.FIX_REPEAT_STILL_OWED);
+        accept(session, logon, owes || (logon.resets() != Flag.Yes && haveNumbersFallen(session, logon)));
     }
 
     private boolean refuseIfBarred(Session session, ClearingLogonDecoder logon) {
