@@ -1,6 +1,6 @@
 # U20: A reference that a spreadsheet had changed paid again
 
-Status: partly fixed, and the rest is open. A reference that a spreadsheet has turned into quite another one is a new transfer, as [the manual](../../docs/venue.md) says.
+Status: partly fixed. A formula is refused from cluster version 7. Other references that a spreadsheet has turned into quite another one are new transfers, as [the manual](../../docs/venue.md) says.
 
 Found by: the check of the promises ([journal 300](../300-the-check-of-release-0-3-0.md)).
 
@@ -38,6 +38,6 @@ That argument was checked again for release 0.6.0, apart from the work on the co
 It used to claim that any text can come back as any other, which goes too far. A spreadsheet changes only what it takes for a number, a date, a time, a truth value or a formula, so the manual now advises a first word such as `wire-`.
 The venue could demand such a form, or check digits. That would refuse banks' own references, and every program that uses plain numbers as the manual allows, so we did not.
 
-It is a wrong result all the same, so `TransfersTest.soIsOneThatItTookForAFormula` is expected to fail again. For release 0.6.0 it had been turned into a test that asserted the second payment.
+[BO12](BO12-the-original-of-a-cut-reference-paid-again.md) mended the copy that comes before its original. Still paid twice are a time without its seconds, a month in another language, a year of one digit as in `10-5-7`, a copy of over 17 digits that was rounded up and comes after its original, and an original that comes by the API after its copy.
 
-[BO12](BO12-the-original-of-a-cut-reference-paid-again.md) mended the copy that comes before its original. Still paid twice are a formula's result, a time without its seconds, a month in another language, a year of one digit as in `10-5-7`, a copy of over 17 digits that was rounded up and comes after its original, and an original that comes by the API after its copy.
+From cluster version 7 the core refuses a formula as a reference, so its result has no original to repeat. It refuses only what a spreadsheet can work out, so random IDs that begin with a hyphen still pass. `TransfersTest.soIsOneThatItTookForAFormula` failed without that.

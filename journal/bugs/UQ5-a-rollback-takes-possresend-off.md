@@ -1,6 +1,6 @@
 # UQ5: A rollback takes PossResend off repeated fills
 
-Status: open.
+Status: fixed.
 
 Found by: a tester, on release 0.6.0.
 
@@ -14,8 +14,12 @@ The session's moved origin lasts, but the point of the reset, by which repeats a
 
 ## Fix
 
-There is none yet, and none was tried.
+The answer to that reset is still in the stream, and names the point. A front end whose Logon was answered with no receipt reads the stream for it before it resends (`EarlierResets`). The core could not keep the point, since version 5 has no place for it.
 
 ## Test
 
-There is none yet.
+`ReceiptsAcrossVersionsTest.whatAResetHasRepeatedIsStillMarkedAfterARollback`.
+
+## Cost
+
+Under version 5, and until a session's first receipt after it, a trader's resend reads its range twice.
