@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
+import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.InstrumentStatus;
 import meridian.protocol.sbe.ReplaceOrderEncoder;
 import meridian.protocol.sbe.Side;
@@ -254,6 +255,35 @@ final class Backlogs {
                 case 2 -> upgrades.rollBack(() -> {});
                 default -> meddle(dice.pick(sessions), market);
             }
+        }
+        operators.setStatus(market, InstrumentStatus.Delisted);
+    }
+
+    /** A long account has about 10,000 bids, which come before the offers that are in the way of its close. */
+    void closeBehindTenThousandBids() {
+        Market market = new Market(true);
+        if (!listings.list(market)) {
+            return;
+        }
+        Trader first = rich();
+        Trader second = operators.openTrader(first.owner(), 0, false);
+        traders.place(rich(), market, Side.Sell, TimeInForce.GoodTillCancel, market.mid, 20 * market.lot);
+        traders.place(first, market, Side.Buy, TimeInForce.ImmediateOrCancel, market.mid, 20 * market.lot);
+        traders.pileUp(first, market, Side.Buy, 5_000, false);
+        traders.pileUp(second, market, Side.Buy, dice.oneOf(4_979, 4_980, 4_981, 5_010), false);
+        traders.pileUp(second, market, Side.Sell, 20, false);
+        for (int count = 0; count < 4; count++) {
+            ExtendedOrderEncoder close = extendedOrders
+                    .oneLot(market, Side.Sell, TimeInForce.ImmediateOrCancel, market.mid)
+                    .reduceOnly(Flag.Yes);
+            if (dice.oneIn(2)) {
+                close.triggerKind(TriggerKind.Stop).triggerPrice(market.mid - market.tick);
+            }
+            tape.request(first.sessionId(), close);
+        }
+        nodes.jumpTo(market, market.mid - market.tick);
+        for (int count = 0; count < 6; count++) {
+            meddle(second, market);
         }
         operators.setStatus(market, InstrumentStatus.Delisted);
     }

@@ -65,7 +65,7 @@ final class ClearingFirms {
         service(checked(tape.start(new ClearingLogonEncoder()), sessionId, earlier)
                 .sessionId(sessionId)
                 .token(tape.sequence)
-                .msgSeqNum(dice.spoil(dice.between(0, 9)))
+                .msgSeqNum(world.newestVersion() >= 7 && dice.oneIn(3) ? tape.sequence : dice.spoil(dice.between(0, 9)))
                 .resets(world.uses(Feature.FIX) ? dice.flag(dice.oneIn(2)) : Flag.No)
                 .fixesCompId(dice.flag(dice.oneIn(3)))
                 .senderCompId(compId()));
@@ -77,7 +77,10 @@ final class ClearingFirms {
                         .sessionId(sessionId)
                         .token(dice.between(-1, 1) * tape.sequence)
                         .logon(connection)
-                        .received(dice.spoil(dice.between(0, 9))));
+                        .received(
+                                world.newestVersion() >= 7 && dice.oneIn(4)
+                                        ? tape.sequence
+                                        : dice.spoil(dice.between(0, 9))));
             } else {
                 service(tape.start(new ClearingResumeEncoder())
                         .sessionId(sessionId)

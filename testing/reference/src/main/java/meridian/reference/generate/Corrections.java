@@ -60,6 +60,9 @@ final class Corrections {
                         .sellerId(dice.spoilInt(seller))
                         .buyerFee(dice.spoil(trade.buyerFee()))
                         .sellerFee(dice.spoil(trade.sellerFee()))
-                        .markPrice(dice.oneIn(3) ? 0 : dice.spoil(trade.price() / 100 * dice.between(90, 110))));
+                        .markPrice(
+                                world.newestVersion() < 7 || dice.oneIn(3)
+                                        ? 0
+                                        : dice.spoil(trade.price() / 100 * dice.between(90, 110))));
     }
 }

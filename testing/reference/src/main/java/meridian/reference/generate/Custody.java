@@ -36,13 +36,6 @@ final class Custody {
             "#E0",
             "#" + "7".repeat(200),
             "-",
-            "=#",
-            "-#",
-            "+#-1",
-            "@#",
-            "-(ab#)%",
-            "-#a1",
-            "+abcd#",
             "0x");
 
     private static final List<String> DATES = List.of(
@@ -58,6 +51,10 @@ final class Custody {
             "#/10/10",
             "1900-1-#",
             "#-1-");
+
+    /** Formulas, and texts that only look like them. */
+    private static final List<String> SIGNED =
+            List.of("=#", "-#", "+#-1", "@#", "-(ab#)%", "-#a1", "+abcd#", "+#,5", "-#-");
 
     private final Dice dice;
     private final World world;
@@ -80,6 +77,9 @@ final class Custody {
             if (world.newestVersion() >= 5 && reference % 4 == 0) {
                 text = DATES.get((int) ((reference / 4 + count) % DATES.size()))
                         .replace("#", Long.toString(reference / 4 % 33));
+            }
+            if (world.newestVersion() >= 7 && dice.oneIn(6)) {
+                text = dice.pick(SIGNED).replace("#", Long.toString(reference));
             }
             if (world.newestVersion() >= 6 && reference % 4 <= 1 && count % 2 == 0) {
                 text = "hold:" + (text.isEmpty() ? Long.toString(reference) : text);

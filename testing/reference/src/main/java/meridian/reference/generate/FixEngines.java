@@ -146,7 +146,7 @@ final class FixEngines {
         return tape.request(
                 trader.sessionId(),
                 request.logon(dice.spoil(world.clearingLogons.getOrDefault(trader.sessionId(), 0L))
-                                * (dice.oneIn(20) ? -1 : 1))
+                                * (world.newestVersion() >= 7 && dice.oneIn(20) ? -1 : 1))
                         .msgSeqNum(dice.oneIn(50) ? dice.between(0, 9) : tape.sequence)
                         .kind(dice.spoils() ? FixRequestKind.get((short) dice.between(0, 6)) : kind)
                         .faultyTag(dice.oneIn(50) ? 44 : 0)

@@ -186,6 +186,9 @@ public final class SequenceGenerator implements OutputHandler {
             weigh(1, unspoiled(15, overloads::crashWithoutRisk));
             weigh(Feature.AUCTIONS, 1, unspoiled(15, overloads::crashBesideAFrozenBook));
         }
+        if (world.newestVersion() >= 7) {
+            weigh(Feature.STOPS, 1, unspoiled(12, backlogs::closeBehindTenThousandBids));
+        }
         FixEngines engines = new FixEngines(dice, world, tape, new ClearingFirms(dice, world, tape), orders);
         weigh(Feature.FIX, 1_200, engines::act);
         if (world.newestVersion() >= 6) {
