@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Test;
 
 /** Some figures that every order reads are kept in plain fields, where no seal covers them. */
 class DamagedCopiesTest {
+    private static final int WORDS_OF_A_PAGE = 32;
+
     private final Exchange exchange = new Exchange(2);
     private final Core core = exchange.core;
 
@@ -66,7 +68,8 @@ class DamagedCopiesTest {
         int noticed = 0;
 
         for (int page = 1; page <= pages.highestRow(); page++) {
-            for (Column column : pages.columns()) {
+            for (int word = 0; word < WORDS_OF_A_PAGE; word++) {
+                Column column = new Column("any", WORDS_OF_A_PAGE, word, 0, -1, 0, 0, null);
                 damage.invoke(pages, page, column);
                 try {
                     assertThat(core.levels(SPOT, Side.Sell, 9))
@@ -78,7 +81,7 @@ class DamagedCopiesTest {
             }
         }
 
-        assertThat(noticed).isGreaterThanOrEqualTo(2 * pages.columns().size());
+        assertThat(noticed).isGreaterThanOrEqualTo(2 * WORDS_OF_A_PAGE);
     }
 
     private void scrub() {
