@@ -38,11 +38,6 @@ public final class Books {
         return firstAt(levelBehind(instruments.peekSide(order.instrument(), order.sells()), order.level()));
     }
 
-    /** The shown total at a resting order's price. */
-    public long levelQuantity(Order order) {
-        return level.moveTo(order.level()).quantity();
-    }
-
     /** What is shown at the limit and at better prices. It stops at {@code enough}, and returns that if there are more prices than it may visit. */
     public long shownThrough(BookSide side, long limit, long enough, int mostPrices) {
         long shown = 0;
