@@ -14,6 +14,9 @@ final class OutputFlow {
     /** The roles and the archive do not say when they have made room. */
     private static final long HELD_BACK_NAP_NANOS = 500_000;
 
+    /** A core with a backlog is what the venue waits for, so it is spared the waking of this thread (journal/1851). */
+    private static final long BACKLOG_NAP_NANOS = 1_000_000;
+
     private final Publishing publishing;
     private final Standing standing;
     private final CoreOutput output;
@@ -52,7 +55,7 @@ final class OutputFlow {
             return;
         }
         try {
-            if (!heldBack && publishing.hasOnlyOne() && !output.isHalfFullAfter(standing.certified())) {
+            if (!heldBack && publishing.waiting() == 1 && !output.isHalfFullAfter(standing.certified())) {
                 publish();
             }
         } finally {
@@ -101,7 +104,7 @@ final class OutputFlow {
 
     long idleNanos() {
         if (!publishing.hasMore()) {
-            return overflows ? HELD_BACK_NAP_NANOS : Long.MAX_VALUE;
+            return overflows ? HELD_BACK_NAP_NANOS : publishing.expectsMore() ? BACKLOG_NAP_NANOS : Long.MAX_VALUE;
         }
         return heldBack ? HELD_BACK_NAP_NANOS : 0;
     }

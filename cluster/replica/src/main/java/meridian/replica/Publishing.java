@@ -32,6 +32,7 @@ final class Publishing implements ArchiveWriter.LastRecord {
     private Stamp last;
     private long runningSeconds;
     private boolean lentOut;
+    private volatile boolean expectsMore;
     private volatile CoreSummary summary;
 
     Publishing(Core core, Stamp start, CoreSummary summary, HandOver<Batch> batches, CoreOutput output) {
@@ -76,8 +77,14 @@ final class Publishing implements ArchiveWriter.LastRecord {
         return batches.toEmpty() != null;
     }
 
-    boolean hasOnlyOne() {
-        return batches.waiting() == 1;
+    /** How many batches. For either thread. */
+    int waiting() {
+        return batches.waiting();
+    }
+
+    /** Whether the last batch was full, as it is when the core has a backlog. */
+    boolean expectsMore() {
+        return expectsMore;
     }
 
     /** The chain comes last: once it is out, its records may be certified at any moment. */
@@ -86,6 +93,7 @@ final class Publishing implements ArchiveWriter.LastRecord {
         runningSeconds = batch.runningSeconds;
         batch.takeWarnings(chains.newest() + 1, toRoles);
         publisher.publish(batch.transcript, afterRecord);
+        expectsMore = batch.last.sequence() - last.sequence() == HandOver.RECORDS_PER_SLOT;
         last = batch.last;
         output.endBatch();
         standing.onApplied(last.sequence(), batch.timeNanos);

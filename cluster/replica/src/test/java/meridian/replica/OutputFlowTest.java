@@ -58,6 +58,23 @@ class OutputFlowTest {
                 (host, line) -> assertThat(line.isServing()).isFalse());
     }
 
+    /** The core's thread counts on this, and does not wake it. */
+    @Test
+    void theReplicasThreadComesBackByItselfOnlyWhileTheCoreHasABacklog() {
+        CoreOutput output = new CoreOutput(8 << 20, false);
+        Orders backlog = new Orders(HandOver.RECORDS_PER_SLOT + 1);
+        follower = new Follower(SavedState.empty(output), 1, backlog, output, proposer -> false);
+        flow = new OutputFlow(follower.publishing(), output, List.of(), () -> {});
+
+        follower.decide(0);
+        flow.poll(false);
+        assertThat(flow.idleNanos()).isBetween(1L, MILLISECONDS.toNanos(1));
+
+        follower.decide(0);
+        flow.poll(false);
+        assertThat(flow.idleNanos()).isEqualTo(Long.MAX_VALUE);
+    }
+
     private void afterABurst(Path directory, int records, BiConsumer<RoleHost, RoleLine> then) throws Exception {
         ClusterConfig cluster = new ClusterLayout(directory)
                 .nodes(NodeRole.RELAY, 1)

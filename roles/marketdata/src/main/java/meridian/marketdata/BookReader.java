@@ -19,11 +19,13 @@ final class BookReader {
 
     private static final int LEVELS_PER_MICRO = 50;
 
-    private final LongArrayList entries = new LongArrayList();
+    private final LongArrayList entries;
     private long lastJoined;
     private boolean unfinished;
 
-    private BookReader() {}
+    private BookReader(LongArrayList entries) {
+        this.entries = entries;
+    }
 
     static int expectedMicros(BookRange range) {
         return triesLevels(range) ? 20 : RANGE_MICROS;
@@ -39,8 +41,10 @@ final class BookReader {
                 : FEW_LEVELS / LEVELS_PER_MICRO + RANGE_MICROS;
     }
 
-    static BookRange.Contents read(Core core, BookRange range) {
-        BookReader reader = new BookReader();
+    /** @param scratch serves every reading, since a list that grew for each would have the core's thread touch fresh memory four times over */
+    static BookRange.Contents read(Core core, BookRange range, LongArrayList scratch) {
+        scratch.clear();
+        BookReader reader = new BookReader(scratch);
         long throughPrice = triesLevels(range) && reader.readLevels(core, range) ? 0 : reader.readOrders(core, range);
         UnsafeBuffer state = state(core, range.instrumentId());
         long[] entries = reader.entries.toLongArray();

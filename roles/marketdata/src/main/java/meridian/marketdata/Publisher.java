@@ -18,6 +18,7 @@ import meridian.replica.serve.FrontEnds;
 import meridian.replica.serve.PacedLooks;
 import meridian.replica.serve.Queries;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayList;
 
 /** Sends every instrument's feed to the front ends, and reads books for them. It answers queries too, for when no risk replica does. */
 final class Publisher implements Role {
@@ -29,6 +30,9 @@ final class Publisher implements Role {
     private final Queries queries;
     private final Display display;
     private final BookStates books;
+
+    /** For the core's thread. */
+    private final LongArrayList scratch = new LongArrayList();
 
     Publisher(ReplicaContext replica) {
         looks = new PacedLooks(replica);
@@ -97,7 +101,7 @@ final class Publisher implements Role {
 
     private void readRange(Question question) {
         BookRange range = BookRange.decode(question.body());
-        looks.add(question, BookReader.expectedMicros(range), core -> BookReader.read(core, range), found -> {
+        looks.add(question, BookReader.expectedMicros(range), core -> BookReader.read(core, range, scratch), found -> {
             looks.charge(BookReader.furtherMicros(range, found));
             return found.encode();
         });
