@@ -327,9 +327,9 @@ public final class Core extends ExchangeView implements RecordHandler {
         return TagMemoryView.of(state);
     }
 
-    /** How many accounts and positions this copy has looked at to work out margins and the cover. */
+    /** How many accounts and positions this copy has looked at to work out margins, the cover and the largest holders. */
     public long visits() {
-        return state.visits;
+        return state.visits + state.positions.holders.visits();
     }
 
     /** What this copy has seen since it was made or loaded. */

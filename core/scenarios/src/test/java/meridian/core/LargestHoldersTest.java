@@ -51,6 +51,48 @@ class LargestHoldersTest {
     }
 
     @Test
+    void theFirstFewAreFoundWithoutAVisitToAllTheOthers() {
+        open(IntStream.range(0, 20_000)
+                .map(each -> each / 100 == 80 ? 2_000 : 1)
+                .toArray());
+        send.index(BOOK, 92);
+        long visitsBefore = core.visits();
+
+        send.liquidate(WHALE, BOOK, 0, LARGEST_HOLDERS);
+
+        assertThat(holders()).hasSizeBetween(19_900, 19_999);
+        assertThat(core.belowMaintenance(WHALE)).isFalse();
+        assertThat(core.visits() - visitsBefore).isLessThan(3_000);
+    }
+
+    /** Between the rounds the core forgets its order, and keeps ceilings of holders who have shrunk, left or changed sides. */
+    @Test
+    void theyAreFoundBelowCeilingsThatAreOutOfDate() {
+        Random random = new Random(2);
+        send.fundInsurance(10_000_000);
+        open(IntStream.range(0, 9_000).map(each -> 1 + random.nextInt(40)).toArray());
+        send.index(BOOK, BANKRUPTING);
+
+        for (int round = 0; round < 3; round++) {
+            List<Integer> left = holders();
+            for (int move = 0; move < 3_000; move++) {
+                int buyer = left.get(random.nextInt(move % 2 == 0 ? 300 : left.size()));
+                int seller = left.get(random.nextInt(300, left.size()));
+                if (buyer != seller) { // Or an order would be left for the liquidation to meet.
+                    venue.trade(buyer + 1, seller + 1, BOOK, 1 + random.nextInt(30), BANKRUPTING);
+                }
+            }
+            assertThat(core.openOrders()).isZero();
+            List<Integer> expected = holders().stream().skip(1_000).toList();
+            send.liquidate(WHALE, BOOK, round, LARGEST_HOLDERS);
+            assertThat(holders()).as("round %d", round).hasSameSizeAs(expected).isEqualTo(expected);
+            send.advance(4 * SECOND);
+            send.riskAlive(send.nowNanos());
+            send.tick();
+        }
+    }
+
+    @Test
     void thoseWhoAreNamedGoFirst() {
         open(10, 990);
         send.index(BOOK, 91);

@@ -2,32 +2,28 @@ package meridian.core.state;
 
 import static meridian.core.store.Invariant.invariant;
 
-/** A binary heap of numbers, with a fixed capacity. */
+import java.util.Arrays;
+
+/** A binary heap of numbers. */
 final class LargestFirst {
     /** From 1, so that the children of each place are at twice that and the next. */
-    private final long[] values;
+    private long[] values = new long[64];
 
     private int size;
-
-    LargestFirst(int capacity) {
-        values = new long[capacity + 1];
-    }
 
     int size() {
         return size;
     }
 
-    /** Returns false if it is full. */
-    boolean offer(long value) {
+    void offer(long value) {
         if (size + 1 == values.length) {
-            return false;
+            values = Arrays.copyOf(values, 2 * values.length);
         }
         int place = ++size;
         for (; place > 1 && values[place / 2] < value; place /= 2) {
             values[place] = values[place / 2];
         }
         values[place] = value;
-        return true;
     }
 
     long largest() {
