@@ -7,12 +7,13 @@ import java.util.List;
 import java.util.Optional;
 
 /** Linux's {@code mmap} and {@code madvise}. They are found by reflection, since this is compiled for a Java that cannot call them. */
-final class Kernel {
+public final class Kernel {
     static final long DISCARD = 4;
     static final long HUGE_PAGES = 14;
     static final long SMALL_PAGES = 15;
 
     private static final long NO_DUMP = 16;
+    private static final long POPULATE_FOR_WRITING = 23;
     private static final long READ_AND_WRITE = 3;
     private static final long PRIVATE_ANONYMOUS_UNRESERVED = 0x4022;
     private static final int FIRST_JAVA = 22;
@@ -38,6 +39,17 @@ final class Kernel {
         }
         advise(address, bytes, NO_DUMP);
         return address;
+    }
+
+    /**
+     * Gives memory to the huge pages of a stretch that have none, one at a time, and stops at the first that cannot be written to. It needs
+     * Linux 5.14, and is only for a process whose state lies outside the heap.
+     */
+    public static void fill(long address, long bytes) {
+        long page = address & -FlatMemory.HUGE_PAGE_BYTES;
+        while (page < address + bytes && advise(page, FlatMemory.HUGE_PAGE_BYTES, POPULATE_FOR_WRITING)) {
+            page += FlatMemory.HUGE_PAGE_BYTES;
+        }
     }
 
     static boolean advise(long address, long bytes, long advice) {
