@@ -240,9 +240,9 @@ final class Deficits {
     private void dealStakes(long equity, long gross) {
         long equityLeft = equity;
         long grossLeft = gross;
-        Stakes.Kind kind = account.positions() == 1
-                ? Stakes.Kind.ALONE
-                : equityLeft < 0 ? Stakes.Kind.OF_BANKRUPT_POOL : Stakes.Kind.OF_SOLVENT_POOL;
+        int kind = account.positions() == 1
+                ? Stakes.ALONE
+                : equityLeft < 0 ? Stakes.OF_BANKRUPT_POOL : Stakes.OF_SOLVENT_POOL;
         Numbers rows = state.positions.rowsOf(account.id());
         for (int index = 0; index < rows.size; index++) {
             position.moveTo(rows.values[index]);
@@ -258,7 +258,7 @@ final class Deficits {
                 grossLeft -= value;
             } else {
                 long own = state.choices.cash(pool) + position.unrealised(perpetual);
-                stakes.add(account.id(), place, perpetual, position, own, Stakes.Kind.ALONE);
+                stakes.add(account.id(), place, perpetual, position, own, Stakes.ALONE);
             }
         }
     }

@@ -20,16 +20,13 @@ import org.agrona.collections.IntArrayList;
  * they were dealt, and are not alone in their pool.
  */
 final class Stakes {
-    /** What its pool was like when it was dealt. */
-    enum Kind {
-        ALONE,
-        OF_SOLVENT_POOL,
-        OF_BANKRUPT_POOL
-    }
+    // The kinds of stake, by what its pool was like when it was dealt.
+    static final int ALONE = 0;
+    static final int OF_SOLVENT_POOL = 1;
+    static final int OF_BANKRUPT_POOL = 2;
 
     static final int LISTS = 2 * (Instruments.MAX_ID + 1);
 
-    private static final Kind[] KINDS = Kind.values();
     private static final long FURTHEST_MARKS = 1 << 20;
 
     // A stake's words.
@@ -75,7 +72,7 @@ final class Stakes {
         return least;
     }
 
-    void add(int account, int place, Instrument perpetual, Position position, long worth, Kind kind) {
+    void add(int account, int place, Instrument perpetual, Position position, long worth, int kind) {
         long size = position.size();
         int list = 2 * perpetual.id() + (size < 0 ? 1 : 0);
         long key = worth < WatchedAccounts.ROUNDING_ATOMS
@@ -86,7 +83,7 @@ final class Stakes {
         }
         int slot = lists.add(list, account, place, key);
         setSum(list, HIGHEST_KEY, Math.max(sum(list, HIGHEST_KEY), key));
-        lists.set(slot, SIZE_AND_KIND, (size << 2) | kind.ordinal());
+        lists.set(slot, SIZE_AND_KIND, (size << 2) | kind);
         lists.set(slot, PAID_FUNDING_INDEX, position.paidFundingIndex());
         lists.set(slot, BASE, worth - perpetual.worth(size, position.paidFundingIndex()));
         onChange(list, slot, 1);
@@ -178,10 +175,10 @@ final class Stakes {
     }
 
     private long sureDeficit(int slot, long worth) {
-        return switch (KINDS[(int) lists.get(slot, SIZE_AND_KIND) & 3]) {
+        return switch ((int) lists.get(slot, SIZE_AND_KIND) & 3) {
             case ALONE -> Math.max(0, -worth);
             case OF_SOLVENT_POOL -> 0;
-            case OF_BANKRUPT_POOL -> -worth;
+            default -> -worth;
         };
     }
 

@@ -124,10 +124,11 @@ public final class DearestRecords implements RecordHandler {
         }
         firstMeasuredNanos = Math.min(firstMeasuredNanos, timeNanos);
         boolean isNamed = length >= Envelope.HEADER_BYTES;
-        int key = isNamed ? Envelope.templateId(payload, offset) : -1 - kind.ordinal();
+        int key = isNamed ? Envelope.templateId(payload, offset) : kind == RecordKind.TICK ? -1 : -2;
         Costs costs = byKind.get(key);
         if (costs == null) {
-            costs = new Costs(isNamed ? MessageText.nameOf(payload, offset) : kind.name());
+            costs = new Costs(
+                    isNamed ? MessageText.nameOf(payload, offset) : kind == RecordKind.TICK ? "Tick" : "Logout");
             byKind.put(key, costs);
             lap();
         }

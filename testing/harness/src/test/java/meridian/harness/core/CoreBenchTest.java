@@ -72,7 +72,7 @@ class CoreBenchTest {
         // 19 s at 100 a second, and 5 s at 10.
         assertThat(DearestRecords.of(data))
                 .containsPattern("(?m)^Withdraw +(1,[89]|2,0)\\d\\d .* ms at .* s$")
-                .contains("TICK", "Liquidate", HexFormat.of().toHexDigits(traffic.chain()));
+                .contains("Tick", "Liquidate", HexFormat.of().toHexDigits(traffic.chain()));
     }
 
     @ParameterizedTest
