@@ -21,14 +21,21 @@ import meridian.platform.config.DatabaseFile;
 /**
  * Plays a tape through a core into PostgreSQL as the history role does, in batches of half a second of venue time or -Drows.
  * Arguments: the tape, the server's process, and how many more times to write the rows with later numbers and times, without the core.
+ * With -Dpace=true no timed record comes before its time, and the lag is reported. -Dto=N ends it after that record.
  * With -Dplain=true the layout stays that of 0.5.0.
  * With -Dtags=true every accepted order gets a random tag of 20 digits. With -Dfrom=N the records before N, which fill the books, are not timed.
  */
 public final class Write {
     static final Database DATABASE = Database.of(new DatabaseFile.Server("127.0.0.1", 5439, "postgres", "meridian", "", Optional.empty()));
-    private static final BlockingQueue<Batch> WAITING = new ArrayBlockingQueue<>(3);
+    /** As the role of this build does. */
+    private static final boolean READS_AHEAD = Write.class.getResource("/meridian/history/CertifiedReplay$Source.class") != null;
+    private static final BlockingQueue<Batch> WAITING = new ArrayBlockingQueue<>(READS_AHEAD ? 1 : 2);
+    private static final boolean PACED = Boolean.getBoolean("pace");
+    private static final List<Double> LAGS = new java.util.concurrent.CopyOnWriteArrayList<>();
+    /** This process's clock less the venue's, once the timed records have begun. */
+    private static volatile Long ahead;
     private static final List<Batch> KEPT = new ArrayList<>();
-    private static final int MOST_ROWS = Integer.getInteger("rows", 250_000);
+    private static final int MOST_ROWS = Integer.getInteger("rows", READS_AHEAD ? 500_000 : 250_000);
     private static final boolean TAGS = Boolean.getBoolean("tags");
     private static final SplittableRandom RANDOM = new SplittableRandom(1);
     private static volatile long written = -1;
@@ -48,7 +55,14 @@ public final class Write {
         send(StateRows.opening(core));
         long timedFrom = Long.getLong("from", 0);
         report(null);
-        Record.play(Path.of(arguments[0]), core::sequence, (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
+        long last = Long.getLong("to", Long.MAX_VALUE);
+        meridian.protocol.RecordHandler handler = (sequence, timeNanos, kind, writerId, payload, offset, length) -> {
+            if (sequence > last) {
+                return;
+            }
+            while (PACED && ahead != null && sequence % 64 == 0 && System.nanoTime() < timeNanos + ahead) {
+                java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);
+            }
             recorder.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
             if (recorder.rowCount() >= MOST_ROWS || timeNanos - cutNanos >= 500_000_000) {
                 cutNanos = timeNanos;
@@ -58,11 +72,23 @@ public final class Write {
                     KEPT.add(batch);
                 } else if (batch.after() < timedFrom && batch.through() >= timedFrom) {
                     report(null);
+                    ahead = System.nanoTime() - timeNanos;
                 }
             }
-        });
+        };
+        var readAhead = core.readingAhead(handler);
+        Record.play(Path.of(arguments[0]), () -> {
+            readAhead.flush();
+            return core.sequence();
+        }, READS_AHEAD && !Boolean.getBoolean("oneByOne") ? readAhead : handler);
+        readAhead.flush();
         send(recorder.cut());
         report("with the core");
+        if (PACED) {
+            System.out.printf("seconds from a batch's last record to its commit: worst %.1f, last %.1f; every tenth:", java.util.Collections.max(LAGS), LAGS.get(LAGS.size() - 1));
+            java.util.stream.IntStream.range(0, 10).forEach(tenth -> System.out.printf(" %.1f", LAGS.get(tenth * LAGS.size() / 10)));
+            System.out.println();
+        }
         if (Boolean.getBoolean("reconcile")) {
             System.out.println(new Reconciliation(new HistoryReader(DATABASE.connectToRead(), 1), core).differences().size() + " differences");
         }
@@ -130,6 +156,9 @@ public final class Write {
                 Batch batch = WAITING.take();
                 if (!writer.append(batch)) {
                     throw new IllegalStateException("refused");
+                }
+                if (ahead != null) {
+                    LAGS.add((System.nanoTime() - ahead - batch.timeNanos()) / 1e9);
                 }
                 written = batch.through();
             }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import meridian.core.Core;
+import meridian.core.ReadAhead;
 import meridian.core.UnknownVersionException;
 import meridian.history.rows.Batch;
 import meridian.history.rows.RecordOutput;
@@ -21,7 +22,13 @@ import org.agrona.DirectBuffer;
 final class CertifiedReplay implements RecordHandler {
     /** @param rowsHeld in all, while they wait for a checkpoint */
     record Limits(int rowsPerBatch, int rowsHeld) {
-        static final Limits USUAL = new Limits(250_000, 2_000_000);
+        static final Limits USUAL = new Limits(500_000, 2_000_000);
+    }
+
+    @FunctionalInterface
+    interface Source {
+        /** Hands over at most so many records, and returns how many. */
+        int deliver(long first, long most, RecordHandler handler);
     }
 
     static final class RecordFailure extends RuntimeException {
@@ -37,6 +44,7 @@ final class CertifiedReplay implements RecordHandler {
 
     private final Core core;
     private final Recorder recorder;
+    private final ReadAhead readAhead;
     private final RecordGate gate;
     private final Checkpoints checkpoints;
     private final Limits limits;
@@ -64,6 +72,7 @@ final class CertifiedReplay implements RecordHandler {
         this.limits = limits;
         this.database = database;
         recorder = new Recorder(core, output, after);
+        readAhead = core.readingAhead(this);
     }
 
     long sequence() {
@@ -77,6 +86,22 @@ final class CertifiedReplay implements RecordHandler {
         }
         next = checkpoints.firstAfter(Math.max(after, core.sequence()));
         return Math.max(0, (next == null ? after : next.sequence()) - core.sequence());
+    }
+
+    /** Takes as many records as the source has and it has room for, up to a limit, and returns how many. It is quicker than one by one. */
+    int take(int most, Source source) {
+        long first = core.sequence() + 1;
+        long wanted = Math.min(most, room());
+        int taken = 0;
+        while (taken < wanted) {
+            int delivered = source.deliver(first + taken, wanted - taken, readAhead);
+            if (delivered == 0) {
+                break;
+            }
+            taken += delivered;
+        }
+        readAhead.flush();
+        return taken;
     }
 
     boolean mustBeRepeated() {

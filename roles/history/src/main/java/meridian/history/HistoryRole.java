@@ -148,6 +148,7 @@ public final class HistoryRole implements Duty {
         boolean knowsTheStream =
                 oldestRecord != Long.MAX_VALUE && !timelines.isEmpty() && relays.currentTimelines(nowNanos) != null;
         if (starting == null && knowsTheStream && nowNanos - nextStartNanos >= 0) {
+            System.gc(); // The last core's state may lie outside the heap, where nothing else would free it.
             starting = database.progress()
                     .thenComposeAsync(
                             progress ->
@@ -196,12 +197,14 @@ public final class HistoryRole implements Duty {
         checkpoints.dropThrough(database.sequence());
         int applied = 0;
         while (applied < RECORDS_PER_CYCLE && database.waitingRows() < MOST_WAITING_ROWS) {
-            long room = replay.room();
-            Block block = room == 0 ? null : relays.blockAt(replay.sequence() + 1, nowNanos);
-            if (block == null) {
+            int taken = replay.take(RECORDS_PER_CYCLE, (next, room, handler) -> {
+                Block block = relays.blockAt(next, nowNanos);
+                return block == null ? 0 : records.open(block, next).deliver(handler, room);
+            });
+            if (taken == 0) {
                 break;
             }
-            applied += records.open(block, replay.sequence() + 1).deliver(replay, room);
+            applied += taken;
         }
         if (replay.mustBeRepeated()) {
             LOG.info(

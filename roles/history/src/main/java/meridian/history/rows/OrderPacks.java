@@ -1,13 +1,14 @@
 package meridian.history.rows;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.StringJoiner;
 import java.util.zip.CRC32C;
 import meridian.protocol.Quotes;
 import org.agrona.collections.IntArrayList;
+import org.postgresql.core.Oid;
 
 /**
  * Turns rows of {@code order_events} into rows of {@code order_packs}, which {@code packed.sql} describes and reads. A database spends its
@@ -67,9 +68,6 @@ public final class OrderPacks {
     private static final int STOP_FIELD = 6;
     private static final int FIELDS = 7;
     private static final int BITS_PER_END = 9;
-
-    /** So that the padding of the last hexadecimal digit never passes for an event. */
-    private static final long LEAST_TERMS = 8;
 
     private record Word(int column, Map<String, Integer> codes) {}
 
@@ -199,7 +197,6 @@ public final class OrderPacks {
             return;
         }
         long[] largest = new long[FIELDS];
-        largest[TERMS_FIELD] = LEAST_TERMS;
         long low = ORDERS_PER_BLOCK;
         long high = 0;
         int cancels = 0;
@@ -240,9 +237,10 @@ public final class OrderPacks {
         count = 0;
     }
 
-    /** As PostgreSQL reads a string of bits: an x, and hexadecimal digits. */
-    private String bits(int[] widths, int width) {
-        StringBuilder digits = new StringBuilder(2 + count * width / 4).append('x');
+    /** As PostgreSQL receives a string of bits: their number, and then the bits from the highest on. */
+    private byte[] bits(int[] widths, int width) {
+        ByteBuffer bits = ByteBuffer.allocate(Integer.BYTES + (count * width + Byte.SIZE - 1) / Byte.SIZE)
+                .putInt(count * width);
         long waiting = 0;
         int waitingBits = 0;
         for (int place = 0; place < count; place++) {
@@ -251,28 +249,49 @@ public final class OrderPacks {
                     int taken = Math.min(left, Integer.SIZE);
                     left -= taken;
                     waiting = waiting << taken | ((fields[place][field] >>> left) & ((1L << taken) - 1));
-                    for (waitingBits += taken; waitingBits >= 4; waitingBits -= 4) {
-                        digits.append(digit(waiting >>> (waitingBits - 4)));
+                    for (waitingBits += taken; waitingBits >= Byte.SIZE; waitingBits -= Byte.SIZE) {
+                        bits.put((byte) (waiting >>> (waitingBits - Byte.SIZE)));
                     }
                 }
             }
         }
-        return (waitingBits == 0 ? digits : digits.append(digit(waiting << (4 - waitingBits)))).toString();
-    }
-
-    private static char digit(long lowBits) {
-        return "0123456789abcdef".charAt((int) lowBits & 15);
+        return (waitingBits == 0 ? bits : bits.put((byte) (waiting << (Byte.SIZE - waitingBits)))).array();
     }
 
     private void addTags() {
-        StringJoiner tags = new StringJoiner(",", "{", "}");
-        StringJoiner keys = new StringJoiner(",", "{", "}");
+        byte[][] tags = new byte[count][];
+        byte[][] keys = new byte[count][];
         for (int place = 0; place < count; place++) {
             String tag = events.text(rows[place], TAG);
-            tags.add(tag == null ? "null" : '"' + tag.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
-            keys.add(tag == null ? "null" : Integer.toString(tagKey((int) events.number(rows[0], ACCOUNT), tag)));
+            if (tag != null) {
+                tags[place] = events.bytes(rows[place], TAG);
+                keys[place] = ByteBuffer.allocate(Integer.BYTES)
+                        .putInt(tagKey((int) events.number(rows[0], ACCOUNT), tag))
+                        .array();
+            }
         }
-        packs.add(tags.toString()).add(keys.toString());
+        packs.add(array(Oid.TEXT, tags)).add(array(Oid.INT4, keys));
+    }
+
+    /** As PostgreSQL receives one: a single dimension, which may have nulls and counts from 1, and then each element after its length. */
+    private static byte[] array(int type, byte[][] elements) {
+        int[] header = {1, 1, type, elements.length, 1};
+        int length = Integer.BYTES * (header.length + elements.length);
+        for (byte[] element : elements) {
+            length += element == null ? 0 : element.length;
+        }
+        ByteBuffer array = ByteBuffer.allocate(length);
+        for (int field : header) {
+            array.putInt(field);
+        }
+        for (byte[] element : elements) {
+            if (element == null) {
+                array.putInt(-1);
+            } else {
+                array.putInt(element.length).put(element);
+            }
+        }
+        return array.array();
     }
 
     private boolean isSameSession(int row, int other) {

@@ -1,5 +1,6 @@
 package meridian.history.rows;
 
+import meridian.core.ChainListener;
 import meridian.core.Core;
 import meridian.core.view.InstrumentView;
 import meridian.history.HistoryException;
@@ -24,7 +25,7 @@ import meridian.protocol.sbe.StopReplacedDecoder;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Applies records to a core, and turns what they do into rows. */
+/** Applies records to a core, and turns what they do into rows. These can be trusted only once the core's chain has been certified. */
 public final class Recorder implements RecordHandler {
     private static final int SEQUENCERS = 0;
 
@@ -73,7 +74,8 @@ public final class Recorder implements RecordHandler {
             unwrap(payload, offset, length);
             quotes.beforeRequest(writerId, request);
         }
-        core.onRecord(sequence, timeNanos, kind, writerId, payload, offset, length);
+        core.decide(sequence, timeNanos, kind, writerId, payload, offset, length);
+        core.publish(ChainListener.NOBODY);
         if (sequence < firstRecorded) {
             return;
         }

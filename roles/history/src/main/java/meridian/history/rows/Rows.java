@@ -1,19 +1,28 @@
 package meridian.history.rows;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.agrona.collections.LongArrayList;
 
 /** New rows of one table, cell after cell. Millions may be waiting, so a cell is no object. */
 public final class Rows {
     /** No amount of the venue comes near it. */
     public static final long NULL = Long.MIN_VALUE;
 
-    private final int width;
-    private final LongArrayList cells = new LongArrayList();
+    private static final int CHUNK_BITS = 11;
+    private static final int CHUNK_CELLS = 1 << CHUNK_BITS;
 
-    /** The cell of a text holds its place in here. */
-    private final List<String> texts = new ArrayList<>();
+    private final int width;
+
+    /** In chunks, so that no cell is copied as they grow. */
+    private long[][] chunks = new long[1][];
+
+    private long[] lastChunk;
+    private int cells;
+
+    /** The cell of a text, or of bytes, holds its place in here. */
+    private final List<Object> texts = new ArrayList<>();
 
     private final boolean[] isText;
 
@@ -27,8 +36,21 @@ public final class Rows {
     }
 
     Rows add(long number) {
-        cells.addLong(number);
+        int place = cells & (CHUNK_CELLS - 1);
+        if (place == 0) {
+            addChunk();
+        }
+        lastChunk[place] = number;
+        cells++;
         return this;
+    }
+
+    private void addChunk() {
+        if (cells >> CHUNK_BITS == chunks.length) {
+            chunks = Arrays.copyOf(chunks, 2 * chunks.length);
+        }
+        lastChunk = new long[CHUNK_CELLS];
+        chunks[cells >> CHUNK_BITS] = lastChunk;
     }
 
     Rows add(Enum<?> value) {
@@ -36,7 +58,16 @@ public final class Rows {
     }
 
     Rows add(String text) {
-        isText[cells.size() % width] = true;
+        return addObject(text);
+    }
+
+    /** For a value that only {@link #bytes} can read. */
+    Rows add(byte[] value) {
+        return addObject(value);
+    }
+
+    private Rows addObject(Object text) {
+        isText[cells % width] = true;
         texts.add(text);
         return add(texts.size() - 1L);
     }
@@ -49,7 +80,7 @@ public final class Rows {
     }
 
     public int count() {
-        return cells.size() / width;
+        return cells / width;
     }
 
     public int width() {
@@ -58,7 +89,8 @@ public final class Rows {
 
     /** For a cell that has no {@link #text}. */
     public long number(int row, int column) {
-        return cells.getLong(row * width + column);
+        int cell = row * width + column;
+        return chunks[cell >> CHUNK_BITS][cell & (CHUNK_CELLS - 1)];
     }
 
     /** Each is a {@code Long}, a {@code String} or null. */
@@ -76,6 +108,12 @@ public final class Rows {
     /** Null unless the cell holds one. */
     public String text(int row, int column) {
         long place = number(row, column);
-        return isText[column] && place != NULL ? texts.get((int) place) : null;
+        return isText[column] && place != NULL ? (String) texts.get((int) place) : null;
+    }
+
+    /** For a cell that holds bytes, or a text, which comes in UTF-8. */
+    public byte[] bytes(int row, int column) {
+        Object value = texts.get((int) number(row, column));
+        return value instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : (byte[]) value;
     }
 }

@@ -2,6 +2,7 @@ package meridian.history.rows;
 
 import java.math.BigInteger;
 import meridian.core.Core;
+import meridian.core.state.Sessions;
 import meridian.core.view.Listing;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.BalanceChangedDecoder;
@@ -15,7 +16,6 @@ import meridian.protocol.sbe.MoveFundsDecoder;
 import meridian.protocol.sbe.OrderFilledDecoder;
 import meridian.protocol.sbe.Side;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Int2IntHashMap;
 
 /** The rows for what traders' sessions are told. */
 final class TradeRows {
@@ -25,7 +25,7 @@ final class TradeRows {
     private record Book(int baseAssetId, int quoteAssetId, long baseAtoms, int valueExponent) {}
 
     private final Core core;
-    private final Int2IntHashMap accountOfSession = new Int2IntHashMap(0);
+    private final int[] accountOfSession = new int[Sessions.MAX_ID + 1];
     private final Book[] books = new Book[Core.MAX_INSTRUMENT_ID + 1];
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final OrderFilledDecoder fill = new OrderFilledDecoder();
@@ -136,12 +136,10 @@ final class TradeRows {
     }
 
     int accountOf(int sessionId) {
-        int accountId = accountOfSession.get(sessionId);
-        if (accountId == 0) {
-            accountId = core.session(sessionId).accountId();
-            accountOfSession.put(sessionId, accountId);
+        if (accountOfSession[sessionId] == 0) {
+            accountOfSession[sessionId] = core.session(sessionId).accountId();
         }
-        return accountId;
+        return accountOfSession[sessionId];
     }
 
     private Book book(int instrumentId) {

@@ -1,9 +1,10 @@
 package meridian.history.sql;
 
 import java.sql.SQLException;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntFunction;
+import meridian.history.rows.Batch;
 import meridian.history.rows.Rows;
 import meridian.history.rows.Table;
 import org.agrona.collections.Hashing;
@@ -20,72 +21,88 @@ public final class FillTotals {
             where t.account_id = ? and t.session_id = ? and t.order_ref = ?""";
 
     /** Takes the same, and the time and the ID of an execution. Without the sum, a planner would often go through all of the account's later fills. */
-    public static final String LATER_FILLS =
-            "from fills where account_id + 0 = ? and session_id = ? and order_ref = ? and time_nanos >= ? and execution_id > ?";
+    public static final String LATER_FILLS = laterFills("?", "?");
 
     /** One fill in so many has its order added up, so a reader is left with about as many. */
     private static final int SAMPLE = 128;
 
     private static final int FEWEST_WORTH_A_TOTAL = 32;
 
-    private record Order(long accountId, long sessionId, long orderRef) {}
+    /** Takes an account, a session and an order, twice. */
+    private static final String ADD_UP = """
+            with earlier as (
+                select t.time_nanos as from_nanos, t.execution_id as after_id, total_quantity, total_notional, total_fee %s)
+            insert into fill_totals
+            select account_id, session_id, order_ref, max(time_nanos), max(execution_id),
+                sum(quantity) + %s, sum(coalesce(notional, abs(proceeds))) + %s, sum(fee) + %s
+            %s
+            group by account_id, session_id, order_ref
+            having count(*) >= %d and count(coalesce(notional, base_asset_id)) = count(*)
+            on conflict (account_id, session_id, order_ref) do update set
+                time_nanos = excluded.time_nanos, execution_id = excluded.execution_id, total_quantity = excluded.total_quantity,
+                total_notional = excluded.total_notional, total_fee = excluded.total_fee""".formatted(
+                    TOTAL,
+                    earlier("total_quantity"),
+                    earlier("total_notional"),
+                    earlier("total_fee"),
+                    laterFills(earlier("from_nanos"), earlier("after_id")),
+                    FEWEST_WORTH_A_TOTAL);
 
-    private record Total(long timeNanos, long executionId, long quantity, long notional, long fee) {}
+    private static final int EXECUTION = Table.FILLS.columns().indexOf("execution_id");
+    private static final int OPEN_QUANTITY = Table.FILLS.columns().indexOf("open_quantity");
+    private static final int EVENT = Table.ORDER_EVENTS.columns().indexOf("event");
 
-    private FillTotals() {}
+    private record Order(long accountId, long sessionId, long orderRef) {
+        Object[] twice() {
+            return new Object[] {accountId, sessionId, orderRef, accountId, sessionId, orderRef};
+        }
+    }
 
-    /** @param fills have just been inserted */
-    static void update(Sql sql, Rows fills) throws SQLException {
-        List<String> columns = Table.FILLS.columns();
-        int execution = columns.indexOf("execution_id");
-        Set<Order> chosen = new HashSet<>();
-        for (int row = 0; row < fills.count(); row++) {
-            if (Hashing.hash(fills.number(row, execution)) % SAMPLE == 0
-                    && fills.number(row, columns.indexOf("open_quantity")) > 0) {
-                chosen.add(new Order(
-                        fills.number(row, columns.indexOf("account_id")),
-                        fills.number(row, columns.indexOf("session_id")),
-                        fills.number(row, columns.indexOf("order_ref"))));
+    /** With the number of their fills in the batch. */
+    private final Map<Order, Integer> chosen = new HashMap<>();
+
+    /** Chooses the orders to add up. Most are takers that the batch has whole, and need no question to show that they have few fills. */
+    FillTotals(Batch batch) {
+        Rows fills = batch.tables().get(Table.FILLS);
+        IntFunction<Order> ofFill = orders(Table.FILLS, fills);
+        for (int row = 0; fills != null && row < fills.count(); row++) {
+            if (Hashing.hash(fills.number(row, EXECUTION)) % SAMPLE == 0 && fills.number(row, OPEN_QUANTITY) > 0) {
+                chosen.put(ofFill.apply(row), 0);
             }
         }
-        for (Order order : chosen) {
-            if (order.orderRef() != 0) {
-                addUp(sql, order);
+        chosen.keySet().removeIf(order -> order.orderRef() == 0);
+        for (int row = 0; !chosen.isEmpty() && row < fills.count(); row++) {
+            chosen.computeIfPresent(ofFill.apply(row), (order, count) -> count + 1);
+        }
+        Rows events = batch.tables().get(Table.ORDER_EVENTS);
+        IntFunction<Order> ofEvent = orders(Table.ORDER_EVENTS, events);
+        for (int row = 0; !chosen.isEmpty() && events != null && row < events.count(); row++) {
+            Order order = ofEvent.apply(row);
+            if (chosen.getOrDefault(order, FEWEST_WORTH_A_TOTAL) < FEWEST_WORTH_A_TOTAL
+                    && events.text(row, EVENT).equals("Accepted")) {
+                chosen.remove(order);
             }
         }
     }
 
-    private static void addUp(Sql sql, Order order) throws SQLException {
-        Total earlier = sql
-                .list(
-                        "select t.time_nanos, t.execution_id, total_quantity, total_notional, total_fee " + TOTAL,
-                        row -> new Total(
-                                row.getLong(1), row.getLong(2), row.getLong(3), row.getLong(4), row.getLong(5)),
-                        order.accountId(),
-                        order.sessionId(),
-                        order.orderRef())
-                .stream()
-                .findFirst()
-                .orElse(new Total(0, 0, 0, 0, 0));
-        sql.update(
-                """
-                insert into fill_totals
-                select account_id, session_id, order_ref, max(time_nanos), max(execution_id),
-                    sum(quantity) + ?, sum(coalesce(notional, abs(proceeds))) + ?, sum(fee) + ?
-                %s
-                group by account_id, session_id, order_ref
-                having count(*) >= ? and count(coalesce(notional, base_asset_id)) = count(*)
-                on conflict (account_id, session_id, order_ref) do update set
-                    time_nanos = excluded.time_nanos, execution_id = excluded.execution_id, total_quantity = excluded.total_quantity,
-                    total_notional = excluded.total_notional, total_fee = excluded.total_fee""".formatted(LATER_FILLS),
-                earlier.quantity(),
-                earlier.notional(),
-                earlier.fee(),
-                order.accountId(),
-                order.sessionId(),
-                order.orderRef(),
-                earlier.timeNanos(),
-                earlier.executionId(),
-                FEWEST_WORTH_A_TOTAL);
+    /** For when the batch's fills have been inserted. */
+    void update(Sql sql) throws SQLException {
+        sql.updateForEach(ADD_UP, chosen.keySet().stream().map(Order::twice));
+    }
+
+    private static IntFunction<Order> orders(Table table, Rows rows) {
+        int account = table.columns().indexOf("account_id");
+        int session = table.columns().indexOf("session_id");
+        int orderRef = table.columns().indexOf("order_ref");
+        return row -> new Order(rows.number(row, account), rows.number(row, session), rows.number(row, orderRef));
+    }
+
+    private static String laterFills(String fromNanos, String afterExecution) {
+        return "from fills where account_id + 0 = ? and session_id = ? and order_ref = ? and time_nanos >= %s and execution_id > %s"
+                .formatted(fromNanos, afterExecution);
+    }
+
+    private static String earlier(String column) {
+        return "coalesce((select " + column + " from earlier), 0)";
     }
 }

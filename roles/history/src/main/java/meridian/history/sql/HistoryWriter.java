@@ -66,12 +66,11 @@ public final class HistoryWriter implements AutoCloseable {
                 }
             }
             CandleTable.merge(sql, batch);
+            FillTotals totals = new FillTotals(batch);
             if (parts != null) {
                 parts.finish(sql, batch);
             }
-            if (batch.tables().containsKey(Table.FILLS)) {
-                FillTotals.update(sql, batch.tables().get(Table.FILLS));
-            }
+            totals.update(sql);
             return true;
         });
     }

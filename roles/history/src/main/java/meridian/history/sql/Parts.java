@@ -2,7 +2,6 @@ package meridian.history.sql;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -12,29 +11,34 @@ import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import meridian.history.rows.Batch;
 import meridian.history.rows.OrderPacks;
-import meridian.history.rows.Rows;
 import meridian.history.rows.Table;
 import meridian.platform.Daemons;
 import org.agrona.CloseHelper;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Writes a batch's fills and packs over several connections, while the batch's own transaction holds {@code progress}. The parts commit first,
  * and no view shows their rows until that transaction has committed too. If it never does, the next holder deletes them (journal/1321).
  */
 final class Parts implements AutoCloseable {
-    private static final int CONNECTIONS = 4;
-    private static final int LEAST_ROWS_PER_PART = 2_000;
+    private static final int MOST_CONNECTIONS = 8;
+
+    /** If the server has no room for more, it makes do with these for some batches. That leaves room for the pruning's. */
+    private static final int FEWEST_CONNECTIONS = 4;
+
+    private static final int BATCHES_WITH_FEWEST = 120;
+    private static final String TOO_MANY_CONNECTIONS = "53300";
 
     /** The advisory lock that every part holds, shared, from before it checks its batch's transaction until it ends. */
     private static final int LOCK = 0x6d726474;
 
-    private static final int[] NONE = {};
-
     private final Database database;
     private final Map<String, Map<String, Integer>> codes;
-    private final ExecutorService threads = Executors.newFixedThreadPool(CONNECTIONS, new Daemons("database-part"));
-    private final Sql[] connections = new Sql[CONNECTIONS];
+    private final ExecutorService threads =
+            Executors.newFixedThreadPool(MOST_CONNECTIONS, new Daemons("database-part"));
+    private final List<Sql> connections = new ArrayList<>();
     private final List<CompletableFuture<int[]>> running = new ArrayList<>();
+    private int batchesWithFewest;
 
     Parts(Database database, Map<String, Map<String, Integer>> codes) {
         this.database = database;
@@ -83,14 +87,33 @@ final class Parts implements AutoCloseable {
     void start(Sql holder, Batch batch, String partition) throws SQLException {
         String transaction = holder.list("select cast(pg_current_xact_id() as text)", row -> row.getString(1))
                 .get(0);
-        int[] fills = sorted(batch, Table.FILLS, "account_id");
-        int[] events = sorted(batch, Table.ORDER_EVENTS, "session_id");
-        int count =
-                Math.min(CONNECTIONS, (fills.length + events.length + LEAST_ROWS_PER_PART - 1) / LEAST_ROWS_PER_PART);
+        Pieces fills = new Pieces(batch, Table.FILLS, "account_id");
+        Pieces events = new Pieces(batch, Table.ORDER_EVENTS, "session_id");
+        int count = connect((fills.rowCount() + events.rowCount() + Pieces.LEAST_ROWS - 1) / Pieces.LEAST_ROWS);
         for (int index = 0; index < count; index++) {
-            Part part = new Part(
-                    index, transaction, batch, partition, share(fills, index, count), share(events, index, count));
+            Part part = new Part(index, connections.get(index), transaction, batch.through(), partition, fills, events);
             running.add(CompletableFuture.supplyAsync(() -> writeUnchecked(part), threads));
+        }
+    }
+
+    /** Returns how many connections there are to use. */
+    private int connect(int wanted) throws SQLException {
+        int count = Math.min(wanted, batchesWithFewest > 0 ? FEWEST_CONNECTIONS : MOST_CONNECTIONS);
+        batchesWithFewest = Math.max(0, batchesWithFewest - 1);
+        try {
+            while (connections.size() < count) {
+                connections.add(database.connectToAppend());
+            }
+            return count;
+        } catch (SQLException e) {
+            if (!TOO_MANY_CONNECTIONS.equals(e.getSQLState()) || connections.size() < FEWEST_CONNECTIONS) {
+                throw e;
+            }
+            while (connections.size() > FEWEST_CONNECTIONS) {
+                CloseHelper.quietClose(connections.remove(connections.size() - 1));
+            }
+            batchesWithFewest = BATCHES_WITH_FEWEST;
+            return FEWEST_CONNECTIONS;
         }
     }
 
@@ -111,17 +134,12 @@ final class Parts implements AutoCloseable {
             throw new SQLException("the role's connections do not all lead to the same database");
         }
         running.clear();
-        Table events = Table.ORDER_EVENTS;
-        Copy.in(
-                holder,
-                PackedLayout.EVENT_ROWS,
-                events.columns(),
-                batch.tables().get(events),
-                unpacked);
+        new Copy(holder, PackedLayout.EVENT_ROWS, Table.ORDER_EVENTS.columns())
+                .in(batch.tables().get(Table.ORDER_EVENTS), unpacked);
     }
 
-    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    private record Part(int index, String transaction, Batch batch, String partition, int[] fills, int[] events) {}
+    private record Part(
+            int index, Sql sql, String transaction, long through, String partition, Pieces fills, Pieces events) {}
 
     private int[] writeUnchecked(Part part) {
         try {
@@ -132,37 +150,45 @@ final class Parts implements AutoCloseable {
     }
 
     private int[] write(Part part) throws SQLException {
-        if (connections[part.index()] == null) {
-            connections[part.index()] = database.connectToAppend();
-        }
-        Sql sql = connections[part.index()];
-        Batch batch = part.batch();
+        Sql sql = part.sql();
         // The batch's own commit comes later in the same log, and so makes this one durable.
         sql.forEach(
                 "select pg_advisory_xact_lock_shared(?, 0), set_config('meridian.writes', 'on', true), set_config('synchronous_commit', 'off', true)",
                 row -> {},
                 LOCK);
         String announce = "insert into unfinished_parts select ? where pg_xact_status(cast(? as xid8)) = 'in progress'";
-        if (sql.update(announce, batch.through(), part.transaction()) == 0) {
+        if (sql.update(announce, part.through(), part.transaction()) == 0) {
             throw new SQLException("the batch's transaction has ended before its parts");
         }
-        Rows fills = batch.tables().get(Table.FILLS);
-        Copy.in(sql, PackedLayout.FILLS + part.partition(), Table.FILLS.columns(), fills, part.fills());
-        OrderPacks packer = new OrderPacks(batch.tables().get(Table.ORDER_EVENTS), batch.through(), codes);
-        packer.pack(part.events());
-        int[] all = IntStream.range(0, packer.packs().count()).toArray();
-        Copy.in(sql, PackedLayout.PACKS + part.partition(), OrderPacks.COLUMNS, packer.packs(), all);
+        IntArrayList unpacked = new IntArrayList();
+        if (part.index() == 0) { // It sorts the events while another sorts the fills.
+            writeEvents(part, unpacked);
+        }
+        writeFills(part);
+        writeEvents(part, unpacked);
         sql.commit();
-        return packer.unpacked();
+        return unpacked.toIntArray();
     }
 
-    private static int[] sorted(Batch batch, Table table, String column) {
-        Rows rows = batch.tables().get(table);
-        return rows == null ? NONE : Copy.sortedBy(column, table, rows);
+    private static void writeFills(Part part) throws SQLException {
+        Copy copy = new Copy(part.sql(), PackedLayout.FILLS + part.partition(), Table.FILLS.columns());
+        for (int[] piece = part.fills().next();
+                piece.length > 0;
+                piece = part.fills().next()) {
+            copy.in(part.fills().rows(), piece);
+        }
     }
 
-    private static int[] share(int[] rows, int index, int count) {
-        return Arrays.copyOfRange(rows, rows.length * index / count, rows.length * (index + 1) / count);
+    private void writeEvents(Part part, IntArrayList unpacked) throws SQLException {
+        Copy copy = new Copy(part.sql(), PackedLayout.PACKS + part.partition(), OrderPacks.COLUMNS);
+        for (int[] piece = part.events().next();
+                piece.length > 0;
+                piece = part.events().next()) {
+            OrderPacks packer = new OrderPacks(part.events().rows(), part.through(), codes);
+            packer.pack(piece);
+            copy.in(packer.packs(), IntStream.range(0, packer.packs().count()).toArray());
+            IntStream.of(packer.unpacked()).forEach(unpacked::addInt);
+        }
     }
 
     /** Each part ends by itself, if only by its socket's timeout, and then its connection is closed. */

@@ -133,7 +133,7 @@ final class PostgresDatabase implements Database {
 
     @Override
     public void insert(Sql sql, Table table, Rows rows) throws SQLException {
-        Copy.in(sql, table.label(), table.columns(), rows, Copy.sortedBy("account_id", table, rows));
+        new Copy(sql, table.label(), table.columns()).in(rows, Copy.sortedBy("account_id", table, rows));
     }
 
     private PGSimpleDataSource source() {
