@@ -5,11 +5,9 @@ import meridian.history.rows.Batch;
 import meridian.history.rows.Rows;
 import meridian.history.rows.Table;
 
-/** One table's rows of a batch, of which several threads take a piece at a time. The pieces shrink, so that all threads end together. */
+/** One table's rows of a batch, of which several threads take a piece at a time. So they end together. */
 final class Pieces {
-    static final int LEAST_ROWS = 2_000;
-
-    private static final int SHARE_OF_THE_REST = 16;
+    private static final int ROWS = 4_000;
 
     private final Table table;
     private final Rows rows;
@@ -27,8 +25,8 @@ final class Pieces {
         return rows;
     }
 
-    int rowCount() {
-        return rows == null ? 0 : rows.count();
+    int count() {
+        return rows == null ? 0 : (rows.count() + ROWS - 1) / ROWS;
     }
 
     /** Empty once all have been taken. The first thread to ask sorts them. */
@@ -37,7 +35,7 @@ final class Pieces {
             order = rows == null ? new int[0] : Copy.sortedBy(sortedBy, table, rows);
         }
         int from = taken;
-        taken = Math.min(order.length, from + Math.max(LEAST_ROWS, (order.length - from) / SHARE_OF_THE_REST));
+        taken = Math.min(order.length, from + ROWS);
         return Arrays.copyOfRange(order, from, taken);
     }
 }
