@@ -183,6 +183,8 @@
       <validValue name="ClocksInDoubt" sinceVersion="6">121</validValue>
       <validValue name="AlreadyRefused" sinceVersion="7">130</validValue>
       <validValue name="LossUnpaid" sinceVersion="7">131</validValue>
+      <validValue name="FormulaAsReference" sinceVersion="7">132</validValue>
+      <validValue name="MarkNeeded" sinceVersion="7">133</validValue>
     </enum>
     <enum name="LogonBar" encodingType="uint8" sinceVersion="5">
       <validValue name="None" sinceVersion="5">0</validValue>
@@ -572,6 +574,7 @@
     <field name="sellerId" id="9" type="int32"/>
     <field name="instrumentId" id="10" type="int16"/>
     <field name="unless" id="11" type="int64" sinceVersion="7"/>
+    <field name="markPrice" id="12" type="int64" sinceVersion="7"/>
   </sbe:message>
   <sbe:message name="SetInstrumentStatus" id="28">
     <field name="clientOrderId" id="1" type="int64"/>
@@ -790,6 +793,8 @@
   </sbe:message>
   <sbe:message name="RiskAlive" id="79" sinceVersion="3">
     <field name="seenTime" id="1" type="int64" description="The venue time of the state that the risk replica has just looked at"/>
+    <field name="stateTime" id="2" type="int64" sinceVersion="7" description="For the other risk replicas: the venue time of the state from which it would propose"/>
+    <field name="leads" id="3" type="Flag" sinceVersion="7" description="For the other risk replicas: it proposes at full pace, so that they need not"/>
   </sbe:message>
   <!-- From a witness, while a book has follow-up work. -->
   <sbe:message name="Proceed" id="86" sinceVersion="4">

@@ -190,6 +190,9 @@ public final class Treasury {
         if (similarReference != 0) {
             return RejectReason.SimilarReference;
         }
+        if (lookalikes.isFormula()) {
+            return RejectReason.FormulaAsReference;
+        }
         RejectReason refusal = book(sender, transfer, reference, lookalikes.count() + steps.size());
         if (refusal == null) {
             lookalikes.remember(reference);
@@ -302,7 +305,7 @@ public final class Treasury {
         if (fees && amount > state.assets.fees(asset)) {
             return breach.of(RejectReason.InsufficientFunds, state.assets.fees(asset), amount);
         }
-        if (cover.amount() < (fees && asset == Assets.MARGIN_ASSET ? amount : 0)) {
+        if (!cover.isAtLeast(fees && asset == Assets.MARGIN_ASSET ? amount : 0)) {
             return RejectReason.VenueShortfall;
         }
         if (fees) {

@@ -88,6 +88,7 @@ final class Clearing {
             session.received = reservation.received() > (session.speaksFix ? session.received : 0)
                     ? reservation.received()
                     : session.received;
+            session.owesBefore = reservation.received() >= session.owesBefore ? 0 : session.owesBefore;
             takeReceipt(session, reservation.confirmed());
         } else if (reservation.token() >= 0) {
             return;
@@ -261,7 +262,10 @@ final class Clearing {
             session.setBackBefore = 0;
             resetNumbers(session, logon.tested() == Flag.Yes);
         }
-        accept(session, logon, logon.resets() != Flag.Yes && haveNumbersFallen(session, logon));
+        session.owesBefore = logon.resets() == Flag.Yes || session.owesBefore == 0 ? 0 : 1;
+        boolean owes = session.owesBefore != 0;
+        venue.countIf(owes, Case.FIX_REPEAT_STILL_OWED);
+        accept(session, logon, owes || (logon.resets() != Flag.Yes && haveNumbersFallen(session, logon)));
     }
 
     private boolean refuseIfBarred(Session session, ClearingLogonDecoder logon) {
