@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import meridian.core.Core;
 import meridian.harness.core.Record;
 import meridian.history.read.HistoryReader;
@@ -29,7 +29,9 @@ public final class Write {
     static final Database DATABASE = Database.of(new DatabaseFile.Server("127.0.0.1", 5439, "postgres", "meridian", "", Optional.empty()));
     /** As the role of this build does. */
     private static final boolean READS_AHEAD = Write.class.getResource("/meridian/history/CertifiedReplay$Source.class") != null;
-    private static final BlockingQueue<Batch> WAITING = new ArrayBlockingQueue<>(READS_AHEAD ? 1 : 2);
+    private static final BlockingQueue<Batch> WAITING = new LinkedBlockingQueue<>();
+    private static final java.util.concurrent.atomic.AtomicLong WAITING_ROWS = new java.util.concurrent.atomic.AtomicLong();
+    private static final int MOST_WAITING_ROWS = READS_AHEAD ? 1_000_000 : 750_000;
     private static final boolean PACED = Boolean.getBoolean("pace");
     private static final List<Double> LAGS = new java.util.concurrent.CopyOnWriteArrayList<>();
     /** This process's clock less the venue's, once the timed records have begun. */
@@ -40,12 +42,14 @@ public final class Write {
     private static final SplittableRandom RANDOM = new SplittableRandom(1);
     private static volatile long written = -1;
     private static long sent, rows, fills, cutNanos;
+    private static boolean keeps;
     private static long[] mark;
     private static String server;
 
     public static void main(String[] arguments) throws Exception {
         server = arguments[1];
         int repeats = Integer.parseInt(arguments[2]);
+        keeps = repeats > 0;
         Thread writer = new Thread(Write::write, "database");
         writer.setDaemon(true);
         writer.start();
@@ -140,14 +144,14 @@ public final class Write {
         if (Boolean.getBoolean("plain")) {
             setFinalVersion(batch, 5);
         }
-        try {
-            WAITING.put(batch);
-        } catch (InterruptedException e) {
-            throw new IllegalStateException(e);
-        }
         sent = batch.through();
         rows += batch.rowCount();
         fills += batch.tables().containsKey(Table.FILLS) ? batch.tables().get(Table.FILLS).count() : 0;
+        WAITING.add(batch);
+        WAITING_ROWS.addAndGet(batch.rowCount());
+        while (WAITING_ROWS.get() >= MOST_WAITING_ROWS) {
+            java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);
+        }
     }
 
     private static void write() {
@@ -160,6 +164,10 @@ public final class Write {
                 if (ahead != null) {
                     LAGS.add((System.nanoTime() - ahead - batch.timeNanos()) / 1e9);
                 }
+                if (READS_AHEAD && !keeps) {
+                    Batch.class.getMethod("release").invoke(batch);
+                }
+                WAITING_ROWS.addAndGet(-batch.rowCount());
                 written = batch.through();
             }
         } catch (Exception e) {

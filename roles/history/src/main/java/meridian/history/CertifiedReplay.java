@@ -150,6 +150,7 @@ final class CertifiedReplay implements RecordHandler {
         held.add(recorder.cut());
         passed.add(new Checkpoint.Passed(core.sequence(), core.control().timelineId(), core.chain()));
         if (hasDroppedRows()) {
+            held.forEach(Batch::release);
             held.clear();
         }
     }

@@ -104,6 +104,7 @@ final class DatabaseThread implements AutoCloseable {
             throw new HistoryException("the database no longer ends at " + batch.after()
                     + ": it has been restored, or another process writes to it");
         }
+        batch.release();
         sequence = batch.through();
         timeNanos = batch.timeNanos();
         isPacked = writer.packs();

@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class HistoryRole implements Duty {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryRole.class);
-    private static final int MOST_WAITING_ROWS = 750_000;
+    private static final int MOST_WAITING_ROWS = 1_000_000;
     private static final int RECORDS_PER_CYCLE = 4_096;
     private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long READY_LAG_SECONDS = 10;

@@ -81,8 +81,14 @@ class CertifiedReplayTest {
     }
 
     private static void run(CertifiedReplay replay) {
-        for (long room = replay.room(); room > 0; room = replay.room()) {
-            VENUE.play(replay.sequence(), replay.sequence() + room, replay);
+        CertifiedReplay.Source blocksOfSeven = (first, most, handler) -> {
+            int count = (int) Math.min(7, most);
+            VENUE.play(first - 1, first - 1 + count, handler);
+            return count;
+        };
+        while (replay.room() > 0) {
+            long before = replay.sequence();
+            assertThat(replay.take(250, blocksOfSeven)).isPositive().isEqualTo(replay.sequence() - before);
         }
     }
 

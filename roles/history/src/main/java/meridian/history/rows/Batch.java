@@ -53,6 +53,11 @@ public final class Batch {
                 .add(amount);
     }
 
+    /** Lets later batches use the memory of its rows, which nobody may read afterwards. It is optional. */
+    public void release() {
+        tables.values().forEach(Rows::release);
+    }
+
     public long after() {
         return after;
     }

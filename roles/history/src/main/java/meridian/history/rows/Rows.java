@@ -4,6 +4,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import org.agrona.concurrent.ManyToManyConcurrentArrayQueue;
 
 /** New rows of one table, cell after cell. Millions may be waiting, so a cell is no object. */
 public final class Rows {
@@ -12,6 +15,9 @@ public final class Rows {
 
     private static final int CHUNK_BITS = 11;
     private static final int CHUNK_CELLS = 1 << CHUNK_BITS;
+
+    /** Rows live long enough for the collector to copy them, which stopped the role for a tenth of a crash. These hold up to 256 MB. */
+    private static final Queue<long[]> SPARE_CHUNKS = new ManyToManyConcurrentArrayQueue<>(16_384);
 
     private final int width;
 
@@ -49,8 +55,17 @@ public final class Rows {
         if (cells >> CHUNK_BITS == chunks.length) {
             chunks = Arrays.copyOf(chunks, 2 * chunks.length);
         }
-        lastChunk = new long[CHUNK_CELLS];
+        lastChunk = Objects.requireNonNullElseGet(SPARE_CHUNKS.poll(), () -> new long[CHUNK_CELLS]);
         chunks[cells >> CHUNK_BITS] = lastChunk;
+    }
+
+    /** Any later use of a cell throws. */
+    void release() {
+        for (int index = 0; index < chunks.length && chunks[index] != null; index++) {
+            SPARE_CHUNKS.offer(chunks[index]);
+            chunks[index] = null;
+        }
+        lastChunk = null;
     }
 
     Rows add(Enum<?> value) {

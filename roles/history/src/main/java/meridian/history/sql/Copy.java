@@ -70,8 +70,8 @@ final class Copy {
     static int[] sortedBy(String name, Table table, Rows rows) {
         int column = table.columns().indexOf(name);
         long[] keys = new long[rows.count()];
-        Arrays.setAll(keys, row -> column < 0 ? row : (rows.number(row, column) << Integer.SIZE) + row);
-        Arrays.sort(keys);
+        Arrays.parallelSetAll(keys, row -> column < 0 ? row : (rows.number(row, column) << Integer.SIZE) + row);
+        Arrays.parallelSort(keys);
         int[] order = new int[keys.length];
         Arrays.setAll(order, place -> (int) keys[place]);
         return order;

@@ -18,7 +18,7 @@ import org.agrona.CloseHelper;
  * and no view shows their rows until that transaction has committed too. If it never does, the next holder deletes them (journal/1321).
  */
 final class Parts implements AutoCloseable {
-    private static final int MOST_CONNECTIONS = 8;
+    private static final int MOST_CONNECTIONS = 12;
 
     /** If the server has no room for more, it makes do with these for some batches. That leaves room for the pruning's. */
     private static final int FEWEST_CONNECTIONS = 4;
@@ -85,8 +85,8 @@ final class Parts implements AutoCloseable {
         Pieces events = new Pieces(batch, Table.ORDER_EVENTS, "session_id");
         Part.Work work = new Part.Work(transaction, batch.through(), partition, fills, events, codes);
         for (Sql sql : connections.subList(0, connect(fills.count() + events.count()))) {
-            boolean sortsEvents = running.isEmpty(); // Another sorts the fills meanwhile.
-            running.add(CompletableFuture.supplyAsync(() -> write(new Part(sql, work), sortsEvents), threads));
+            boolean beginsWithEvents = running.size() % 4 == 0; // So fewer meet in the same index.
+            running.add(CompletableFuture.supplyAsync(() -> write(new Part(sql, work), beginsWithEvents), threads));
         }
     }
 

@@ -49,6 +49,30 @@ class FillTotalsTest {
     }
 
     @Test
+    void evenIfOneBatchHasTheOrderWhole() throws SQLException {
+        change("delete from order_events", "delete from fills", "delete from fill_totals");
+        Batch batch = new Batch(sequence);
+        batch.extendThrough(++sequence, 0);
+        batch.row(Table.ORDER_EVENTS)
+                .add(ACCOUNT)
+                .add(ORDER.sessionId())
+                .add(ORDER.orderRef())
+                .add("Accepted")
+                .add(1_000_000)
+                .add(7)
+                .add(1)
+                .add("Buy")
+                .add("Limit")
+                .add("PostOnly")
+                .addNulls(6);
+        addFills(batch, 1);
+        append(batch);
+
+        assertThat(quantityValueAndFees()).isEqualTo(sums());
+        assertThat(rowsRead).isOne();
+    }
+
+    @Test
     void evenIfAnEarlierReleaseWroteThem() throws SQLException {
         change(
                 "drop table fill_totals",
@@ -91,28 +115,32 @@ class FillTotalsTest {
     private void fill(int count, long quantity) throws SQLException {
         for (int batches = 0; batches < count / FEW; batches++) {
             Batch batch = new Batch(sequence);
-            for (int fills = 0; fills < FEW; fills++) {
-                batch.extendThrough(++sequence, ++nowNanos / 3); // Records share their times.
-                batch.row(Table.FILLS)
-                        .add(sequence)
-                        .add(ACCOUNT)
-                        .add(ORDER.sessionId())
-                        .add(ORDER.orderRef())
-                        .add(1)
-                        .add("Buy")
-                        .add("Maker")
-                        .add(7)
-                        .add(quantity)
-                        .add(1)
-                        .add(1)
-                        .add(-7 * quantity)
-                        .add(0)
-                        .add(sequence % 5)
-                        .add(2)
-                        .add(quantity)
-                        .add(7 * quantity);
-            }
+            addFills(batch, quantity);
             append(batch);
+        }
+    }
+
+    private void addFills(Batch batch, long quantity) {
+        for (int fills = 0; fills < FEW; fills++) {
+            batch.extendThrough(++sequence, ++nowNanos / 3); // Records share their times.
+            batch.row(Table.FILLS)
+                    .add(sequence)
+                    .add(ACCOUNT)
+                    .add(ORDER.sessionId())
+                    .add(ORDER.orderRef())
+                    .add(1)
+                    .add("Buy")
+                    .add("Maker")
+                    .add(7)
+                    .add(quantity)
+                    .add(1)
+                    .add(1)
+                    .add(-7 * quantity)
+                    .add(0)
+                    .add(sequence % 5)
+                    .add(2)
+                    .add(quantity)
+                    .add(7 * quantity);
         }
     }
 
