@@ -21,6 +21,7 @@ import meridian.protocol.sbe.SnapshotEndDecoder;
 import meridian.protocol.sbe.SnapshotEntryDecoder;
 import meridian.protocol.sbe.SnapshotStartDecoder;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * One instrument's book, built from any view, from a snapshot or from message 1. The conflated view gives only the best levels. It throws {@link
@@ -39,12 +40,48 @@ public final class LocalBook {
     public record Auction(long price, long volume, long imbalance, long endsAtNanos) {}
 
     private static final class Queue {
-        final Map<Long, Long> quantityByOrder = new LinkedHashMap<>();
+        /** Null until it has an order. */
+        Map<Long, Long> quantityByOrder;
+
         long quantity;
+
+        Map<Long, Long> orders() {
+            return quantityByOrder == null ? Map.of() : quantityByOrder;
+        }
     }
 
-    private final TreeMap<Long, Queue> bids = new TreeMap<>(Comparator.reverseOrder());
-    private final TreeMap<Long, Queue> asks = new TreeMap<>();
+    /** Most messages change a level that stays, and those do without the tree. */
+    private static final class Queues {
+        final Long2ObjectHashMap<Queue> byPrice = new Long2ObjectHashMap<>();
+        final TreeMap<Long, Queue> bestFirst;
+
+        Queues(Comparator<Long> order) {
+            bestFirst = new TreeMap<>(order);
+        }
+
+        Queue at(long price) {
+            Queue queue = byPrice.get(price);
+            if (queue == null) {
+                queue = new Queue();
+                byPrice.put(price, queue);
+                bestFirst.put(price, queue);
+            }
+            return queue;
+        }
+
+        void remove(long price) {
+            byPrice.remove(price);
+            bestFirst.remove(price);
+        }
+
+        void clear() {
+            byPrice.clear();
+            bestFirst.clear();
+        }
+    }
+
+    private final Queues bids = new Queues(Comparator.reverseOrder());
+    private final Queues asks = new Queues(Comparator.naturalOrder());
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
 
     // These two also read the messages that begin with the same fields.
@@ -61,6 +98,14 @@ public final class LocalBook {
     private long indexPrice;
     private long markPrice;
     private Auction auction;
+    private boolean keepsOrders = true;
+
+    /** One that keeps only the levels, whatever the view. It takes a fraction of the time and the memory, and lists no {@link #orders}. */
+    public static LocalBook ofLevels() {
+        LocalBook book = new LocalBook();
+        book.keepsOrders = false;
+        return book;
+    }
 
     public void apply(DirectBuffer message, int offset, int length) {
         int templateId = header.wrap(message, offset).templateId();
@@ -113,7 +158,7 @@ public final class LocalBook {
 
     /** Best first. */
     public List<Level> levels(Side side, int maxLevels) {
-        return queues(side).entrySet().stream()
+        return queues(side).bestFirst.entrySet().stream()
                 .limit(maxLevels)
                 .map(queue -> new Level(queue.getKey(), queue.getValue().quantity))
                 .toList();
@@ -121,8 +166,8 @@ public final class LocalBook {
 
     /** In priority. Empty in the views of price levels. */
     public List<RestingOrder> orders(Side side) {
-        return queues(side).entrySet().stream()
-                .flatMap(queue -> queue.getValue().quantityByOrder.entrySet().stream()
+        return queues(side).bestFirst.entrySet().stream()
+                .flatMap(queue -> queue.getValue().orders().entrySet().stream()
                         .map(order -> new RestingOrder(order.getKey(), queue.getKey(), order.getValue())))
                 .toList();
     }
@@ -161,8 +206,8 @@ public final class LocalBook {
             case BookOrderReducedDecoder.TEMPLATE_ID, BookTradeDecoder.TEMPLATE_ID -> changeOrder(-change.quantity());
             case LevelUpdateDecoder.TEMPLATE_ID -> {
                 level.wrapAndApplyHeader(message, offset, header);
-                queues(level.side()).remove(level.price());
-                add(level.side(), level.price(), 0, level.levelQuantity());
+                long before = queues(level.side()).at(level.price()).quantity;
+                add(level.side(), level.price(), 0, level.levelQuantity() - before);
             }
             default -> {}
         }
@@ -185,8 +230,9 @@ public final class LocalBook {
 
     /** Returns the level's total. */
     private long add(Side side, long price, long orderId, long quantity) {
-        Queue queue = queues(side).computeIfAbsent(price, absent -> new Queue());
-        if (orderId != 0) {
+        Queue queue = queues(side).at(price);
+        if (orderId != 0 && keepsOrders) {
+            queue.quantityByOrder = queue.quantityByOrder == null ? new LinkedHashMap<>() : queue.quantityByOrder;
             long left = queue.quantityByOrder.merge(orderId, quantity, Long::sum);
             require(left >= 0, "takes more than its order has");
             queue.quantityByOrder.remove(orderId, 0L);
@@ -198,7 +244,7 @@ public final class LocalBook {
         return queue.quantity;
     }
 
-    private TreeMap<Long, Queue> queues(Side side) {
+    private Queues queues(Side side) {
         return side == Side.Buy ? bids : asks;
     }
 

@@ -26,7 +26,7 @@ final class LiveBook {
             long markPrice,
             long lastPrice) {}
 
-    private final LocalBook book = new LocalBook();
+    private final LocalBook book = LocalBook.ofLevels();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final BookTradeDecoder trade = new BookTradeDecoder();
     private TradeLink newest = new TradeLink();
