@@ -18,6 +18,7 @@ import meridian.protocol.sbe.MessageHeaderDecoder;
 import meridian.protocol.sbe.RejectReason;
 import meridian.protocol.sbe.RejectedDecoder;
 import meridian.protocol.soup.Notice;
+import meridian.protocol.soup.OrderEntry;
 import org.agrona.DirectBuffer;
 
 /**
@@ -40,6 +41,7 @@ final class OrderFlow implements SessionListener {
     private final LoginClaim claim;
 
     private final RequestRoom room;
+    private final RequestRoom.Share underway;
 
     // Those of the last Logon.
     private InboundNumbers inbound;
@@ -63,7 +65,6 @@ final class OrderFlow implements SessionListener {
     private boolean outcomesAreAwaited;
     private long released;
     private long answered;
-    private int underway;
     private boolean isLoggedIn;
     private long loggedInNanos;
     private boolean isEvicted;
@@ -86,6 +87,7 @@ final class OrderFlow implements SessionListener {
         this.claim = claim;
 
         room = clearing.requestRoom();
+        underway = room.new Share();
         pausedUntilNanos = clearing.clock().nanoTime();
     }
 
@@ -99,7 +101,7 @@ final class OrderFlow implements SessionListener {
 
     /** For as long as no report is written, as in a reset. A request is then underway only until its outcome, or the next could never go. */
     void forgetUnreported() {
-        setUnderway(unanswered.size());
+        underway.setUnreported(unanswered.size());
     }
 
     /** Unless something waits for outcomes, the connection is served only for their reports, which saves a third of its turns. */
@@ -150,12 +152,12 @@ final class OrderFlow implements SessionListener {
 
     /** The engine has been sent the answers to so many more. */
     void onReported(int answers) {
-        setUnderway(Math.max(0, underway - answers));
+        underway.onReported(answers);
     }
 
     /** Whether the engine has been sent the answer to every request that was released. */
     boolean hasReportedAll() {
-        return answered == released && underway == 0;
+        return answered == released && underway.isEmpty();
     }
 
     boolean isFull() {
@@ -227,15 +229,17 @@ final class OrderFlow implements SessionListener {
 
     private int passOn(long logon, long nowNanos) {
         int sent = 0;
+        underway.review(nowNanos);
         for (;
                 !unsent.isEmpty()
                         && nowNanos - pausedUntilNanos >= 0
                         && session.canSend()
-                        && room.allowsMoreThan(underway)
+                        && underway.allowsAnother()
                         && trySend(unsent.element(), logon, nowNanos);
                 sent++) {
+            unsent.element().passedNanos = nowNanos;
             unanswered.add(unsent.remove());
-            setUnderway(underway + 1);
+            underway.onPassed(nowNanos);
         }
         return sent + session.doWork(nowNanos);
     }
@@ -245,7 +249,7 @@ final class OrderFlow implements SessionListener {
             session.close();
         }
         room.countKept(-(held.size() + unsent.size() + unanswered.size()));
-        setUnderway(0);
+        underway.setUnreported(0);
         held.clear();
         unsent.clear();
         unanswered.clear();
@@ -259,6 +263,7 @@ final class OrderFlow implements SessionListener {
         boolean isAwaited = outcomesAreAwaited || !unsent.isEmpty() || isFull();
         TraderRequest request = unanswered.remove();
         answered++;
+        underway.onOutcome();
         room.countKept(-1);
         if (request.kind == FixRequestKind.None) {
             onReported(1);
@@ -321,11 +326,6 @@ final class OrderFlow implements SessionListener {
         return Math.min(lastTaken, inbound.received());
     }
 
-    private void setUnderway(int requests) {
-        room.countUnderway(requests - underway);
-        underway = requests;
-    }
-
     void open() {
         try {
             session = session != null ? session : clearing.openOrderSession(claim, this);
@@ -350,7 +350,10 @@ final class OrderFlow implements SessionListener {
                 listings,
                 owesRepeats && clearing.notesOwedRepeats() ? -logon : logon,
                 request.sent == null ? 0 : session.observedAt(engineClock.earliestNanos(request.sent)));
-        boolean hasRoom = session.hasRoomFor(writer.buffer, 0, length);
+        // An order needs a record even to be refused. So the short window of an overload would spare the venue nothing,
+        // and only add to the wait.
+        boolean hasRoom = session.hasRoomFor(writer.buffer, 0, length)
+                || nowNanos - unanswered.element().passedNanos < OrderEntry.WINDOW_NANOS;
         if (hasRoom) {
             session.send(writer.buffer, 0, length);
         }

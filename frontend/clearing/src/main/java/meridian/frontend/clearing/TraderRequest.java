@@ -50,6 +50,9 @@ final class TraderRequest {
 
     int faultyTag;
 
+    /** When it went to a front end for orders. */
+    long passedNanos;
+
     TraderRequest(FixRequestKind kind, FixMessage message, String account, EngineClock.Sent sent, long readNanos) {
         this.kind = kind;
         this.sent = sent;
