@@ -10,7 +10,8 @@ import meridian.platform.net.ClientNetwork;
 
 /** The work of a thread that has one network and any number of duties. Other threads may only give it tasks, and stop it. */
 public final class DutyLoop implements Runnable, Executor {
-    private static final int TASKS_PER_CYCLE = 4_096;
+    /** More than one poll can bring, or those that are left over would wait ever longer while the sockets are read on. */
+    private static final int TASKS_PER_CYCLE = 1 << 17;
 
     private final ClientNetwork network;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();

@@ -41,10 +41,7 @@ final class AccountDocuments {
 
     static JsonObject names(Ids ids, int sessionId, long orderRef, String tag) {
         return JsonObject.of(
-                "orderId",
-                ids.order(sessionId, orderRef),
-                "orderLinkId",
-                OrderRequests.SIGNATURE_TAG.matcher(tag).matches() ? "" : tag);
+                "orderId", ids.order(sessionId, orderRef), "orderLinkId", OrderRequests.isSignature(tag) ? "" : tag);
     }
 
     static OrderState state(OwnOrder report, Market market, long acceptedNanos) {

@@ -70,6 +70,10 @@ final class Callers {
             }
         }
 
+        boolean staysWithItsClient() {
+            return !isProxys;
+        }
+
         boolean isSpare() {
             return isSpare;
         }

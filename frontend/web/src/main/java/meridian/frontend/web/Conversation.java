@@ -139,6 +139,7 @@ abstract class Conversation extends ChannelInboundHandlerAdapter {
             channel.close();
         } else {
             isClosing = true;
+            writeHeld();
             channel.writeAndFlush(goodbye.retainedDuplicate()).addListener(ChannelFutureListener.CLOSE);
             closeInAnyCase();
         }
@@ -213,10 +214,16 @@ abstract class Conversation extends ChannelInboundHandlerAdapter {
 
     final void flush() {
         if (!held.isEmpty() && canBeWritten()) {
-            for (ByteBuf message : held) {
-                channel.write(new TextWebSocketFrame(message.duplicate()));
-            }
+            writeHeld();
             channel.flush();
+        }
+        held.clear();
+    }
+
+    private void writeHeld() {
+        // A write that fails closes the connection, and that may come back here.
+        for (int index = 0; index < held.size(); index++) {
+            channel.write(new TextWebSocketFrame(held.get(index).duplicate()));
         }
         held.clear();
     }
@@ -224,6 +231,7 @@ abstract class Conversation extends ChannelInboundHandlerAdapter {
     final void close(String reason) {
         if (!isClosing) {
             isClosing = true;
+            writeHeld();
             channel.writeAndFlush(new CloseWebSocketFrame(
                     WebSocketCloseStatus.TRY_AGAIN_LATER,
                     reason.substring(0, Math.min(reason.length(), MOST_REASON_CHARS))));

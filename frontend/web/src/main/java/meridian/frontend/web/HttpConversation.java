@@ -27,9 +27,14 @@ import io.netty.util.ReferenceCountUtil;
 import io.vertx.core.json.JsonObject;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 
-/** One HTTP connection, until it closes or becomes a WebSocket. A request is taken up only once the answer before it has been written. */
+/**
+ * One HTTP connection, until it closes or becomes a WebSocket. A request is taken up only once the answer before it has been written, except
+ * that orders, amendments and cancels need not wait for each other. In an overload their waits would add up. Answers always keep their order.
+ */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class HttpConversation extends ChannelInboundHandlerAdapter {
     private static final String HEALTH = "/health";
@@ -39,11 +44,24 @@ final class HttpConversation extends ChannelInboundHandlerAdapter {
             .closeOnProtocolViolation(false)
             .build();
 
+    private static final int MOST_BEGUN = 64;
+
+    interface Posts {
+        CompletableFuture<JsonObject> carryOut(Request request, byte[] body);
+    }
+
+    private record Begun(Request request, CompletableFuture<JsonObject> answer) {}
+
     private final Routes routes;
     private final Callers.Place place;
     private final ServerThread thread;
 
-    /** What had been read when an answer became due. Nothing more is read meanwhile. */
+    private final Posts posts;
+
+    /** The requests behind the present one that are being carried out already. */
+    private final Deque<Begun> begun = new ArrayDeque<>(0);
+
+    /** What is behind those. Nothing more is read meanwhile, unless it is the head of a request that may be begun. */
     private final Queue<HttpObject> early = new ArrayDeque<>(0);
 
     private ChannelHandlerContext channel;
@@ -57,9 +75,14 @@ final class HttpConversation extends ChannelInboundHandlerAdapter {
     private boolean isHead;
 
     HttpConversation(Routes routes, Callers.Place place, ServerThread thread) {
+        this(routes, place, thread, routes.api().postsIn(new OrderLine(thread)));
+    }
+
+    HttpConversation(Routes routes, Callers.Place place, ServerThread thread, Posts posts) {
         this.routes = routes;
         this.place = place;
         this.thread = thread;
+        this.posts = posts;
     }
 
     boolean owesAnswer() {
@@ -82,12 +105,57 @@ final class HttpConversation extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (!(message instanceof HttpObject piece)) {
             ReferenceCountUtil.release(message);
-        } else if (owesAnswer) {
+        } else if (!owesAnswer) {
+            take(piece);
+        } else if (early.isEmpty() && mayBegin(piece)) {
+            early.add(piece);
+        } else if (!begin(piece)) {
             early.add(piece);
             context.channel().config().setAutoRead(false);
-        } else {
-            take(piece);
         }
+    }
+
+    private boolean mayBegin(HttpObject piece) {
+        Begun last = begun.peekLast();
+        Request before = last == null ? request : last.request();
+        return piece instanceof HttpRequest head
+                && isInLine(head)
+                && before != null
+                && isInLine(before.head())
+                && HttpUtil.isKeepAlive(before.head())
+                && (last == null || !last.answer().isCompletedExceptionally())
+                && begun.size() < MOST_BEGUN
+                && place.staysWithItsClient();
+    }
+
+    private static boolean isInLine(HttpRequest head) {
+        return head.decoderResult().isSuccess()
+                && head.method().equals(HttpMethod.POST)
+                && Trading.IN_LINE.containsKey(head.uri())
+                && !HttpUtil.is100ContinueExpected(head);
+    }
+
+    /** Returns whether this is the whole body of a request that has now been begun. */
+    private boolean begin(HttpObject piece) {
+        if (!(piece instanceof LastHttpContent whole
+                && whole.decoderResult().isSuccess()
+                && whole.content().readableBytes() <= WebServer.MOST_MESSAGE_BYTES
+                && early.size() == 1
+                && mayBegin(early.element()))) {
+            return false;
+        }
+        Request next;
+        try {
+            next = place.admit((HttpRequest) early.element(), false);
+        } catch (Refusal inItsTurn) {
+            return false;
+        }
+        early.clear();
+        byte[] text = ByteBufUtil.getBytes(whole.content());
+        whole.release();
+        begun.add(new Begun(
+                next, CompletableFuture.completedFuture(text).thenCompose(body -> posts.carryOut(next, body))));
+        return true;
     }
 
     @Override
@@ -166,7 +234,7 @@ final class HttpConversation extends ChannelInboundHandlerAdapter {
         } else {
             owesAnswer = true;
             thread.await(
-                    tellsLimit ? routes.get(request) : routes.api().post(request, body),
+                    tellsLimit ? routes.get(request) : posts.carryOut(request, body),
                     (result, refusal) -> answer(result, refusal, true));
         }
     }
@@ -240,7 +308,7 @@ final class HttpConversation extends ChannelInboundHandlerAdapter {
     }
 
     private void onWritten() {
-        if (early.isEmpty()) {
+        if (early.isEmpty() && begun.isEmpty()) {
             carryOn();
         } else {
             // Others get their turn between one client's requests, and the stack stays short.
@@ -249,12 +317,17 @@ final class HttpConversation extends ChannelInboundHandlerAdapter {
     }
 
     private void carryOn() {
+        if (!begun.isEmpty()) {
+            Begun next = begun.remove();
+            request = next.request();
+            thread.await(next.answer(), (result, refusal) -> answer(result, refusal, true));
+            return;
+        }
         owesAnswer = false;
-        boolean hasPaused = !early.isEmpty();
         while (!owesAnswer && !early.isEmpty()) {
             take(early.remove());
         }
-        if (hasPaused && early.isEmpty()) {
+        if (early.isEmpty() && !channel.channel().config().isAutoRead()) {
             channel.channel().config().setAutoRead(true);
         }
         if (tls != null && !owesAnswer) {

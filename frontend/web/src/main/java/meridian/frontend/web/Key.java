@@ -22,6 +22,9 @@ final class Key {
 
     final OrderLookUps lookUps = new OrderLookUps();
 
+    /** It belongs to the key's {@link #home}, and is null while the key does not trade. */
+    KeySessions.Open session;
+
     private final Caller share;
     private final ApiKey name;
     private final String password;

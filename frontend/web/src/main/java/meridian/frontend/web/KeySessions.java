@@ -44,9 +44,15 @@ final class KeySessions {
                             ? complete
                             : (response, refusal) -> caller.execute(() -> complete.accept(response, refusal)));
         }
+        Backlog backlog = key.home().backlog;
+        long joinedNanos = backlog.join();
         // Even on that thread it joins the queue, or it could overtake a request that had to wait for a query.
         key.home().duties.execute(() -> {
-            Open open = key.home().sessions.computeIfAbsent(key, Open::new);
+            if (backlog.leave(joinedNanos, requests.get(requests.size() - 1))) {
+                thens.forEach(then -> then.accept(null, Refusal.notCarriedOut()));
+                return;
+            }
+            Open open = key.session = key.session == null ? new Open(key) : key.session;
             open.session.submit(requests, timeline, receivedNanos, thens);
             open.entry.attend();
         });
@@ -69,14 +75,13 @@ final class KeySessions {
 
         Open(Key key) {
             DutyLoop loop = key.home().duties;
-            session = new KeySession(
-                    key,
-                    loop.network(),
-                    Clock.SYSTEM,
-                    gateways,
-                    this::attend,
-                    () -> key.home().sessions.remove(key).entry.remove());
+            session = new KeySession(key, loop.network(), Clock.SYSTEM, gateways, this::attend, () -> forget(key));
             entry = loop.add(session);
+        }
+
+        private void forget(Key key) {
+            key.session = null;
+            entry.remove();
         }
 
         private void attend() {

@@ -36,14 +36,12 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 final class OrderRequests {
     private static final String UNNAMED = "~";
 
-    /** The tag of an order that its client has not named. Other protocols' tags may begin in the same way. */
-    static final Pattern SIGNATURE_TAG = Pattern.compile(UNNAMED + "\\p{XDigit}{35}");
+    private static final Pattern SIGNATURE_TAG = Pattern.compile(UNNAMED + "\\p{XDigit}{35}");
 
     /** ccxt passes its own name for it on. */
     static final List<String> LINK_ID_FIELDS = List.of("orderLinkId", "clientOrderId");
 
     private static final int TAG_CHARS = 36;
-    private static final Pattern LINK_ID = Pattern.compile("(?!" + SIGNATURE_TAG + ")[!-~]{1,36}");
 
     /** A sound server is well within this, and a key that is shut out for so long has hardly noticed. */
     private static final long MOST_AHEAD_OF_VENUE_MILLIS = 5_000;
@@ -84,6 +82,11 @@ final class OrderRequests {
         return signature.isEmpty() ? "" : UNNAMED + signature.substring(0, TAG_CHARS - UNNAMED.length());
     }
 
+    /** Whether it is the tag of an order that its client has not named. Other protocols' tags may begin in the same way. */
+    static boolean isSignature(String tag) {
+        return tag.startsWith(UNNAMED) && SIGNATURE_TAG.matcher(tag).matches();
+    }
+
     /** As at Bybit, a stop on spot may leave out which way the price must go. */
     static boolean lacksDirection(Query order, Market market) {
         return market.isSpot() && order.has("triggerPrice") && !order.has("triggerDirection");
@@ -91,7 +94,7 @@ final class OrderRequests {
 
     /** @param isAboveMarket judges the trigger of a stop that {@link #lacksDirection} */
     static UnsafeBuffer create(Query order, Market market, String tag, LongPredicate isAboveMarket) {
-        Stream.of("positionIdx", "position_idx", "isLeverage").forEach(name -> order.allow(name, "0", "false"));
+        List.of("positionIdx", "position_idx", "isLeverage").forEach(name -> order.allow(name, "0", "false"));
         Side side = order.choice("side", SIDES);
         boolean isMarket = order.choice("orderType", TYPES) == OrderType.Market;
         TimeInForce life = order.choice("timeInForce", TIMES_IN_FORCE, TimeInForce.GoodTillCancel);
@@ -178,7 +181,7 @@ final class OrderRequests {
                     .findFirst()
                     .ifPresent(change::text);
         }
-        if (Stream.of("qty", "price", "triggerPrice").noneMatch(change::has)) {
+        if (!change.has("qty") && !change.has("price") && !change.has("triggerPrice")) {
             throw Refusal.badParameter("give qty, price or triggerPrice");
         }
         return encode(
@@ -268,26 +271,26 @@ final class OrderRequests {
 
     /** Empty if the request names no order. As at Bybit, an {@code orderId} goes before an {@code orderLinkId}. */
     static Optional<OrderName> name(Query request, Ids ids) {
-        List<OrderName> tags = LINK_ID_FIELDS.stream()
-                .filter(request::has)
-                .map(field -> OrderName.tag(linkId(request, field)))
-                .toList();
-        return request.has("orderId")
-                ? Optional.of(ids.orderNamed(request.text("orderId")))
-                : tags.stream().findFirst();
+        OrderName first = null;
+        for (String field : LINK_ID_FIELDS) {
+            OrderName tag = request.has(field) ? OrderName.tag(linkId(request, field)) : null;
+            first = first == null ? tag : first;
+        }
+        return Optional.ofNullable(request.has("orderId") ? ids.orderNamed(request.text("orderId")) : first);
     }
 
     /** Bybit must be told that a named order is a stop. Here its name is enough. */
     private static void allowHintsOfAStop(Query request) {
-        Stream.of("trigger", "stop").forEach(hint -> request.allow(hint, "true", "false"));
+        List.of("trigger", "stop").forEach(hint -> request.allow(hint, "true", "false"));
     }
 
     private static String linkId(Query request, String field) {
-        if (!LINK_ID.matcher(request.text(field)).matches()) {
+        String id = request.text(field);
+        if (!Query.isAllIn(id, '!', '~', TAG_CHARS) || isSignature(id)) {
             throw Refusal.badParameter("orderLinkId has up to 36 printable ASCII characters and no space, and is not "
                     + UNNAMED + " with 35 hexadecimal digits");
         }
-        return request.text(field);
+        return id;
     }
 
     /** 0 if it is not given. */

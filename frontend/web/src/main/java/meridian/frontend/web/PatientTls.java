@@ -11,11 +11,14 @@ import javax.net.ssl.SSLException;
 
 /**
  * TLS that answers a request which the client's close_notify follows. Netty's engine for BoringSSL can send nothing once it has read that, and
- * nobody can tell it from data without reading it. But it is always the last record, so the last record waits while an answer is owed.
+ * nobody can tell it from data without reading it. But it is always the last record, and a short one, so such a record waits while an answer is owed.
  */
 final class PatientTls extends SslHandler {
     private static final int HEADER_BYTES = 5;
     private static final int LENGTH_AT = 3;
+
+    /** It needs 19, and the JDK pads it to 35. A signed request is longer. */
+    private static final int LONGEST_ALERT_BYTES = 288;
 
     private final BooleanSupplier owesAnswer;
     private ChannelHandlerContext holding;
@@ -34,7 +37,7 @@ final class PatientTls extends SslHandler {
         boolean isLast = records.readableBytes() >= HEADER_BYTES
                 && records.readableBytes()
                         == HEADER_BYTES + records.getUnsignedShort(records.readerIndex() + LENGTH_AT);
-        if (isLast && owesAnswer.getAsBoolean()) {
+        if (isLast && records.readableBytes() <= HEADER_BYTES + LONGEST_ALERT_BYTES && owesAnswer.getAsBoolean()) {
             holding = context;
         } else {
             super.decode(context, records, plain);

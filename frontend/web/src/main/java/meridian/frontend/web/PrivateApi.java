@@ -10,10 +10,16 @@ record PrivateApi(
         Keyring keyring, Trading trading, AccountEndpoints accounts, KeyQueries queries, AccountStreams streams) {
 
     static boolean takesPost(String path) {
-        return Trading.POSTS.containsKey(path) || Batch.OPERATIONS.containsKey(path);
+        return Trading.IN_LINE.containsKey(path)
+                || Trading.POSTS.containsKey(path)
+                || Batch.OPERATIONS.containsKey(path);
     }
 
-    CompletableFuture<JsonObject> post(Request request, byte[] body) {
+    HttpConversation.Posts postsIn(OrderLine line) {
+        return (request, body) -> post(request, body, line);
+    }
+
+    private CompletableFuture<JsonObject> post(Request request, byte[] body, OrderLine line) {
         Caller address = request.caller();
         long receivedNanos = System.nanoTime();
         Keyring.Signed signed;
@@ -30,17 +36,17 @@ record PrivateApi(
             return new Batch(trading, signed, request.program(), payer, receivedNanos)
                     .carryOut(batched, JsonText.object(body));
         }
-        return Trading.POSTS
-                .get(request.path())
-                .apply(
-                        trading,
-                        new Trading.Instruction(
-                                signed.key(),
-                                request.program(),
-                                new Query(JsonText.object(body)),
-                                Optional.of(signed),
-                                signed.timestampMillis(),
-                                receivedNanos));
+        Trading.Instruction instruction = new Trading.Instruction(
+                signed.key(),
+                request.program(),
+                new Query(JsonText.object(body)),
+                Optional.of(signed),
+                signed.timestampMillis(),
+                receivedNanos);
+        String operation = Trading.IN_LINE.get(request.path());
+        return operation != null
+                ? line.carryOut(trading, operation, instruction)
+                : Trading.POSTS.get(request.path()).apply(trading, instruction);
     }
 
     /** Empty if the path is no private one. */

@@ -22,7 +22,7 @@ final class Query {
 
     private static final List<String> CATEGORIES = List.of("spot", "linear", "inverse", "option");
 
-    private static final Pattern WHOLE_NUMBER = Pattern.compile("[0-9]{1,18}");
+    private static final int MOST_DIGITS = 18;
     private static final Pattern DECIMAL = Pattern.compile("[0-9.]{1,40}([eE][-+]?[0-9]{1,2})?");
 
     final long receivedNanos = System.nanoTime();
@@ -147,10 +147,11 @@ final class Query {
     }
 
     String category() {
-        if (!CATEGORIES.contains(text("category"))) {
+        String category = text("category");
+        if (!CATEGORIES.contains(category)) {
             throw Refusal.badParameter("category must be spot or linear");
         }
-        return text("category");
+        return category;
     }
 
     int limit(int usual, int most) {
@@ -175,8 +176,9 @@ final class Query {
 
     /** A positive decimal as the venue's integer. It is never rounded. */
     long units(String name, int decimals) {
+        String text = text(name);
         try {
-            long units = DECIMAL.matcher(text(name)).matches() ? Decimals.parse(text(name), decimals) : 0;
+            long units = DECIMAL.matcher(text).matches() ? Decimals.parse(text, decimals) : 0;
             if (units > 0) {
                 return units;
             }
@@ -190,10 +192,21 @@ final class Query {
         if (!has(name)) {
             return otherwise;
         }
-        long number = WHOLE_NUMBER.matcher(text(name)).matches() ? Long.parseLong(text(name)) : -1;
+        String text = text(name);
+        long number = isAllIn(text, '0', '9', MOST_DIGITS) ? Long.parseLong(text) : -1;
         if (number < least || number > most) {
             throw Refusal.badParameter(name + " must be a whole number from " + least + " to " + most);
         }
         return number;
+    }
+
+    /** For what every order has, since a pattern takes several times as long. */
+    static boolean isAllIn(String text, char lowest, char highest, int mostChars) {
+        for (int index = 0; index < text.length(); index++) {
+            if (text.charAt(index) < lowest || text.charAt(index) > highest) {
+                return false;
+            }
+        }
+        return text.length() <= mostChars;
     }
 }

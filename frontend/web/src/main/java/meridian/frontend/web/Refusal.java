@@ -8,8 +8,8 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A request that is not served, and what its sender is told. */
-final class Refusal extends RuntimeException {
+/** A request that is not served, and what its sender is told. A future would wrap any other kind of exception, and take a stack trace for that. */
+final class Refusal extends CompletionException {
     /** Without one the answer is plain text, which ccxt takes for an error that is worth a retry. */
     static final int NO_CODE = 0;
 
@@ -27,9 +27,14 @@ final class Refusal extends RuntimeException {
     final transient JsonObject result = new JsonObject();
 
     private Refusal(int httpStatus, int retCode, String reason) {
-        super(reason, null, false, false);
+        super(reason);
         this.httpStatus = httpStatus;
         this.retCode = retCode;
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+        return this;
     }
 
     static Refusal badParameter(String reason) {
@@ -100,7 +105,7 @@ final class Refusal extends RuntimeException {
 
     /** Any other failure is this server's own fault, after which nothing can be said of the request. */
     static Refusal of(Throwable failure) {
-        if ((failure instanceof CompletionException ? failure.getCause() : failure) instanceof Refusal refusal) {
+        if (failure instanceof Refusal refusal) {
             return refusal;
         }
         LOG.error("a request has failed", failure);

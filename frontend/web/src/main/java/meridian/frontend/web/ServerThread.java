@@ -22,13 +22,15 @@ final class ServerThread implements Runnable, Executor {
     private static final Logger LOG = LoggerFactory.getLogger(ServerThread.class);
     private static final FastThreadLocal<ServerThread> CURRENT = new FastThreadLocal<>();
 
+    final NettyClientNetwork network;
     final DutyLoop duties;
     final EventLoop sockets;
     final Streams topics;
-    final Map<Key, KeySessions.Open> sessions = new HashMap<>();
+    final Backlog backlog = new Backlog(Clock.SYSTEM);
     final Map<Key, AccountStream> streams = new HashMap<>();
 
     ServerThread(NettyClientNetwork network, Endpoints endpoints) {
+        this.network = network;
         duties = new DutyLoop(new SharingNetwork(network, Clock.SYSTEM));
         sockets = network.eventLoop();
         topics = new Streams(endpoints, sockets);

@@ -33,9 +33,9 @@ record StopTerms(String field, TriggerKind kind, TriggerSource source, long trig
         if (market.isSpot()) {
             return List.of();
         }
-        return read(order, market, false).stream()
-                .filter(stop -> stop.trigger != 0)
-                .toList();
+        List<StopTerms> stops = read(order, market, false);
+        stops.removeIf(stop -> stop.trigger == 0);
+        return stops;
     }
 
     static List<StopTerms> ofPosition(Query request, Market market) {

@@ -1,5 +1,6 @@
 package meridian.frontend.web;
 
+import io.netty.buffer.ByteBuf;
 import io.vertx.core.json.JsonArray;
 import io.vertx.core.json.JsonObject;
 import java.util.ArrayDeque;
@@ -10,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 
 /** A WebSocket that takes orders. It signs once, and each request then carries only its time. */
 final class TradeConversation extends Conversation {
@@ -26,6 +26,7 @@ final class TradeConversation extends Conversation {
     private final PrivateApi api;
     private final WebMetrics metrics;
     private final ServerThread thread;
+    private final OrderLine line;
 
     /** Null until it has signed. */
     private Future<?> review;
@@ -45,12 +46,10 @@ final class TradeConversation extends Conversation {
     private boolean awaitsVerdict;
     private int owedAnswers;
 
-    /** Complete once the newest request has been sent or refused. Those that wait for a query keep their order by it. */
-    private CompletableFuture<?> handedOn = CompletableFuture.completedFuture(null);
-
     TradeConversation(Program program, Caller caller, Routes routes, ServerThread thread) {
         super(program, caller, MOST_UNSENT_BYTES);
         this.thread = thread;
+        line = new OrderLine(thread);
         api = routes.api();
         metrics = routes.metrics();
     }
@@ -94,12 +93,18 @@ final class TradeConversation extends Conversation {
     private void finish(JsonObject answer, JsonObject data, Refusal refusal) {
         owedAnswers--;
         metrics.onAnswer(refusal);
-        send(
+        ByteBuf text = JsonText.bytes(
                 refusal == null
                         ? answer.put("retCode", 0).put("retMsg", "OK").put("data", data)
                         : answer.put("retCode", refusal.codeWithoutStatus())
                                 .put("retMsg", refusal.getMessage())
                                 .put("data", refusal.result));
+        // A busy key's outcomes come together, and then share a write.
+        if (hold(text) && owesAnswer()) {
+            thread.execute(this::flush);
+        } else if (!owesAnswer()) {
+            flush();
+        }
     }
 
     @Override
@@ -125,21 +130,6 @@ final class TradeConversation extends Conversation {
         return api.trading().markets().newestLoss().equals(lossAtAuth)
                 ? program()
                 : program().on(number);
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // The next request waits only for the outer future.
-    private CompletableFuture<JsonObject> inTurn(String operation, Trading.Instruction instruction) {
-        Trading trading = api.trading();
-        CompletableFuture<Ids> prepared = trading.prepare(operation, instruction);
-        if (handedOn.isDone() && prepared.isDone() && !prepared.isCompletedExceptionally()) {
-            return trading.carryOut(operation, instruction, prepared.join());
-        }
-        // A long line would overflow the stack if each request called the next.
-        CompletableFuture<CompletableFuture<JsonObject>> sent = handedOn.handle((earlier, failure) -> instruction)
-                .thenComposeAsync(next -> prepared, thread)
-                .thenApply(ids -> trading.carryOut(operation, instruction, ids));
-        handedOn = sent;
-        return sent.thenCompose(Function.identity());
     }
 
     private CompletableFuture<JsonObject> signIn(Keyring.Auth auth) {
@@ -197,7 +187,8 @@ final class TradeConversation extends Conversation {
                     throw Refusal.badParameter("a request has a header, and args with one object");
                 }
                 long madeMillis = Keyring.requireFresh(new Query(header));
-                return inTurn(
+                return line.carryOut(
+                        api.trading(),
                         operation.substring(ORDER.length()),
                         new Trading.Instruction(
                                 key, sender(), new Query(fields), Optional.empty(), madeMillis, receivedNanos));

@@ -29,11 +29,12 @@ record Trading(
         KeyQueries queries,
         AcceptanceTimes accepted,
         LongJobs<CancelAll.Choice> sweeps) {
-    /** By the path of each POST. */
+    /** The operations of an {@link OrderLine}, by their paths. */
+    static final Map<String, String> IN_LINE =
+            Map.of("/v5/order/create", "create", "/v5/order/amend", "amend", "/v5/order/cancel", "cancel");
+
+    /** By the path of each other POST. */
     static final Map<String, BiFunction<Trading, Instruction, CompletableFuture<JsonObject>>> POSTS = Map.ofEntries(
-            Map.entry("/v5/order/create", (trading, order) -> trading.carryOut("create", order)),
-            Map.entry("/v5/order/amend", (trading, change) -> trading.carryOut("amend", change)),
-            Map.entry("/v5/order/cancel", (trading, cancel) -> trading.carryOut("cancel", cancel)),
             Map.entry("/v5/order/cancel-all", (trading, cancel) -> new CancelAll(trading, cancel).run()),
             Map.entry("/v5/order/disconnected-cancel-all", Trading::setCancelTimer),
             Map.entry("/v5/position/trading-stop", (trading, stops) -> new TradingStop(trading, stops).run()),
@@ -91,10 +92,6 @@ record Trading(
                     ? once(request)
                     : OrderRequests.once(ThreadLocalRandom.current().nextLong(), madeMillis, request.byteArray());
         }
-    }
-
-    private CompletableFuture<JsonObject> carryOut(String operation, Instruction instruction) {
-        return prepare(operation, instruction).thenCompose(ids -> carryOut(operation, instruction, ids));
     }
 
     /** Asks the venue whatever must be known before the request is sent, which is usually nothing. */
@@ -367,9 +364,10 @@ record Trading(
         throw Refusal.unknownOutcome();
     }
 
-    /** An amendment does not name its side, and so not the asset of which it lacks some. */
+    /** An amendment does not name its side, and so not the asset of which it lacks some. The commonest rejection has no amounts. */
     private RejectionText notation(Query fields, Market market, Response.Rejected rejection) {
-        if (!fields.has("side") && rejection.reason() == RejectReason.InsufficientFunds) {
+        if (rejection.reason() == RejectReason.UnknownOrder
+                || (!fields.has("side") && rejection.reason() == RejectReason.InsufficientFunds)) {
             return RejectionText.IN_UNITS;
         }
         return RejectionText.forOrder(

@@ -8,7 +8,6 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -96,7 +95,7 @@ final class WebServer extends ChannelInboundHandlerAdapter {
                 .addLast(new PatientTls(present.newEngine(channel.alloc()), conversation::owesAnswer)));
         channel.pipeline()
                 .addLast(
-                        new IdleStateHandler(0, place.isSpare() ? SPARE_SILENCE_SECONDS : SILENCE_SECONDS, 0),
+                        new Silence(thread.network, place.isSpare() ? SPARE_SILENCE_SECONDS : SILENCE_SECONDS),
                         new HttpRequestDecoder(new HttpDecoderConfig().setMaxInitialLineLength(MOST_MESSAGE_BYTES)),
                         new HttpResponseEncoder(),
                         unsent.get(thread).newWatch(),

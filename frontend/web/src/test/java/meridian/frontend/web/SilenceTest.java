@@ -32,6 +32,18 @@ class SilenceTest {
     }
 
     @Test
+    void whatIsHeldForTheNextWriteComesBeforeTheReason() {
+        Conversation listener = new Subscriber(new Program("", "", 0), "spot", null, new Caller("an address", 1, 1));
+        EmbeddedChannel channel = new EmbeddedChannel(listener);
+
+        listener.hold(Conversation.encode("an answer"));
+        listener.close("a reason");
+
+        assertThat(channel.<TextWebSocketFrame>readOutbound().text()).isEqualTo("an answer");
+        assertThat(channel.<CloseWebSocketFrame>readOutbound().reasonText()).isEqualTo("a reason");
+    }
+
+    @Test
     void noSilenceClosesAWebSocketThatIsOwedAnAnswer() {
         EmbeddedChannel channel =
                 new EmbeddedChannel(new Conversation(new Program("", "", 0), new Caller("an address", 1, 1), 1 << 20) {

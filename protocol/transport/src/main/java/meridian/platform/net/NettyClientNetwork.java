@@ -68,6 +68,7 @@ public class NettyClientNetwork implements ClientNetwork {
     private volatile boolean parked;
     private Trust checkedAgainst;
 
+    private int channels;
     private long lookedNanos;
     private long waitingSinceNanos;
     private boolean waiting;
@@ -98,6 +99,17 @@ public class NettyClientNetwork implements ClientNetwork {
     /** For channels of other protocols. Their handlers run inside {@link #poll}, and they close with this network. */
     public EventLoop eventLoop() {
         return loop;
+    }
+
+    /** Those that come and go, on the polling thread. They count towards a crowd, as links do. */
+    public void countChannels(int change) {
+        channels += change;
+    }
+
+    /** For each read from one of those. It takes what it returned for that channel's last. */
+    public long onChannelRead(long lastReadNanos) {
+        endWait();
+        return crowd.onRead(lastReadNanos);
     }
 
     /** A listening socket for those, which has yet to be registered. */
@@ -216,7 +228,7 @@ public class NettyClientNetwork implements ClientNetwork {
     }
 
     private int runLoop(long maxWaitNanos) {
-        if (!CrowdPace.isCrowd(links.size())) {
+        if (!CrowdPace.isCrowd(links.size() + channels)) {
             return blockAndLook(maxWaitNanos);
         }
         long nowNanos = System.nanoTime();
@@ -232,7 +244,7 @@ public class NettyClientNetwork implements ClientNetwork {
     }
 
     private long taskBudgetNanos() {
-        return CrowdPace.isCrowd(links.size()) ? crowd.taskBudgetNanos() : CrowdPace.LEAST_TASK_BUDGET_NANOS;
+        return CrowdPace.isCrowd(links.size() + channels) ? crowd.taskBudgetNanos() : CrowdPace.LEAST_TASK_BUDGET_NANOS;
     }
 
     private void endWait() {
