@@ -36,6 +36,7 @@ import meridian.operator.local.LocalCluster;
 import meridian.operator.venue.Passwords;
 import meridian.platform.NodeConfig;
 import meridian.platform.NodeRole;
+import meridian.platform.Setting;
 import meridian.platform.config.ClusterFile;
 import meridian.platform.config.ClusterLayout;
 import org.slf4j.LoggerFactory;
@@ -46,6 +47,9 @@ public final class Bench {
 
     /** On machines of its own, the load gets all the threads that it wants. */
     private static final int AMPLE_CORES = 1024;
+
+    /** Every layout has at least so many. */
+    private static final int FRONT_ENDS_FOR_FIX = 2;
 
     private final Workload workload;
     private final BenchOptions options;
@@ -256,6 +260,9 @@ public final class Bench {
         ClusterLayout cluster = sizing.cluster(layout(), directory).basePort(options.basePort);
         if (options.gateways != 0) {
             cluster.nodes(NodeRole.ORDERS, options.gateways);
+        }
+        if (split.fixTraders > 0) {
+            cluster.set(Setting.FIX_THREADS, split.fixThreads(FRONT_ENDS_FOR_FIX));
         }
         options.settings.forEach(cluster::set);
         if (options.tls) {

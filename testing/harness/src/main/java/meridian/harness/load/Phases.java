@@ -19,15 +19,15 @@ final class Phases {
      * What a session has due in one cycle goes in one write, so a thread that is behind gets cheaper until it keeps up (journal/532).
      * It stops this often to read, so that outcomes are timed soon after they arrive.
      */
-    private static final int REQUESTS_PER_CYCLE = 2_048;
+    static final int REQUESTS_PER_CYCLE = 2_048;
 
     /** Waking for each request would take a processor from the venue. Any lateness is charged to the venue's latency. */
-    private static final long SHORTEST_WAIT_NANOS = 200_000;
+    static final long SHORTEST_WAIT_NANOS = 200_000;
 
     /** At high rates a thread sends at this pace, since a write or a nap costs about the same for one request as for ten (journal/360). */
-    private static final long RUSH_PACE_NANOS = 1_000_000;
+    static final long RUSH_PACE_NANOS = 1_000_000;
 
-    private static final int RUSH_RATE = 200_000;
+    static final int RUSH_RATE = 200_000;
 
     private static final long LATEST_RESEND_NANOS = 15_000_000_000L;
 

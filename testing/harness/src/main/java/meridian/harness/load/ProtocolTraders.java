@@ -3,6 +3,7 @@ package meridian.harness.load;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -25,9 +26,7 @@ import org.HdrHistogram.Histogram;
 /** Takes one share of the traders who use the web or FIX through the steps of a run. It is an open loop, as {@link Phases} is. */
 final class ProtocolTraders implements Load, Line.Listener {
     private static final long IDLE_NANOS = 2_000_000;
-    private static final long SHORTEST_WAIT_NANOS = 200_000;
     private static final int AT_ONCE = 100;
-    private static final int REQUESTS_PER_CYCLE = 256;
     private static final int PROBLEMS_DESCRIBED = 3;
 
     /** @param firstLine that of the schedule's trader 0 */
@@ -48,6 +47,7 @@ final class ProtocolTraders implements Load, Line.Listener {
 
     private Step step = Step.FINISH;
     private long startNanos;
+    private long nextSendNanos;
     private long progressNanos;
     private long outstanding;
     private int cursor;
@@ -60,7 +60,7 @@ final class ProtocolTraders implements Load, Line.Listener {
         Split split = new Split(assignment.workload());
         Share share = assignment.share();
         Market market = new Market(split.binary);
-        room = new Line.Room(split, market, assignment.passwords(), new AnswerLog(recording), this);
+        room = new Line.Room(split, market, assignment.passwords(), new AnswerLog(recording), this, new ArrayDeque<>());
         desk = new Intentions.Desk(
                 market, split.whole.bookLevels(), new SplittableRandom(share.seed(split.whole.seed(), 5)));
         timeline = new Timeline(split.whole.phases());
@@ -68,10 +68,10 @@ final class ProtocolTraders implements Load, Line.Listener {
         webLines = share.size(split.webTraders);
         allLines = webLines + share.size(split.fixTraders);
         if (webLines > 0) {
-            flows.add(new Flow(new Schedule(split.web(), share), 0));
+            flows.add(new Flow(new Schedule(split.web(), share, split.schedules()), 0));
         }
         if (allLines > webLines) {
-            flows.add(new Flow(new Schedule(split.fix(), share), webLines));
+            flows.add(new Flow(new Schedule(split.fix(), share, split.schedules()), webLines));
         }
     }
 
@@ -89,15 +89,15 @@ final class ProtocolTraders implements Load, Line.Listener {
             visited = (visited + 1) % lines.size();
             lines.get(visited).keepAlive(nowNanos);
         }
+        long waitNanos = IDLE_NANOS;
         switch (step) {
             case CONNECT -> connect();
             case WATCH, DRAIN -> sendOneEach(nowNanos);
-            case RUN -> {
-                return trade(nowNanos - startNanos, nowNanos);
-            }
+            case RUN -> waitNanos = trade(nowNanos - startNanos, nowNanos);
             default -> {}
         }
-        return IDLE_NANOS;
+        room.flush();
+        return waitNanos;
     }
 
     /** The cursor counts the lines, from the first, that have logged in. */
@@ -131,10 +131,15 @@ final class ProtocolTraders implements Load, Line.Listener {
     }
 
     private long trade(long nanos, long nowNanos) {
+        if (nanos < nextSendNanos) {
+            return nextSendNanos - nanos;
+        }
         long nextNanos = nanos + IDLE_NANOS;
         for (Flow flow : flows) {
             Schedule schedule = flow.schedule();
-            for (int left = REQUESTS_PER_CYCLE; left > 0 && schedule.dueNanos() <= nanos; left--, schedule.advance()) {
+            for (int left = Phases.REQUESTS_PER_CYCLE;
+                    left > 0 && schedule.dueNanos() <= nanos;
+                    left--, schedule.advance()) {
                 Line line = lines.get(flow.firstLine() + schedule.trader());
                 outstanding += line.hasEnded() ? 0 : 1;
                 stopwatch.onSend(schedule.dueNanos(), nanos);
@@ -146,7 +151,14 @@ final class ProtocolTraders implements Load, Line.Listener {
             }
             nextNanos = Math.min(nextNanos, schedule.dueNanos());
         }
-        return nextNanos <= nanos ? 0 : Math.max(SHORTEST_WAIT_NANOS, nextNanos - nanos);
+        if (nextNanos <= nanos) {
+            return 0;
+        }
+        if (timeline.phase(timeline.phaseAt(nanos)).rate() >= Phases.RUSH_RATE) {
+            nextSendNanos = nanos + Phases.RUSH_PACE_NANOS;
+            return Phases.RUSH_PACE_NANOS;
+        }
+        return Math.max(Phases.SHORTEST_WAIT_NANOS, nextNanos - nanos);
     }
 
     @Override

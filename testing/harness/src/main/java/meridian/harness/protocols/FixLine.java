@@ -72,8 +72,7 @@ final class FixLine extends Line {
     }
 
     private void send(FixWriter message) {
-        link.send(message.finish(), message.offset(), message.length());
-        link.flush();
+        sendSoon(message.finish(), message.offset(), message.length());
     }
 
     @Override

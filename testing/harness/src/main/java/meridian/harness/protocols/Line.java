@@ -1,6 +1,7 @@
 package meridian.harness.protocols;
 
 import java.net.InetSocketAddress;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import meridian.harness.load.RunClock;
 import meridian.harness.traffic.Market;
@@ -10,6 +11,7 @@ import meridian.platform.net.Link;
 import meridian.platform.net.LinkHandler;
 import meridian.platform.net.Wire;
 import meridian.protocol.sbe.RejectReason;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** One trader's connection, in some protocol. It stays with one server, and a run in which it ends has failed. */
@@ -26,7 +28,16 @@ public abstract class Line implements LinkHandler {
     }
 
     /** What all the lines of a thread have in common. */
-    public record Room(Split split, Market market, Passwords passwords, AnswerLog log, Listener listener) {}
+    public record Room(
+            Split split, Market market, Passwords passwords, AnswerLog log, Listener listener, Queue<Line> unflushed) {
+        /** What a line has due in one cycle goes in one write, as a binary session's does. */
+        public void flush() {
+            for (Line line; (line = unflushed.poll()) != null; ) {
+                line.isUnflushed = false;
+                line.link.flush();
+            }
+        }
+    }
 
     private record Pending(Instruction instruction, long dueNanos, long sentNanos) {}
 
@@ -40,6 +51,7 @@ public abstract class Line implements LinkHandler {
     Link link;
     private boolean isReady;
     private boolean hasEnded;
+    private boolean isUnflushed;
     private long spokeNanos;
 
     Line(Room room, int trader) {
@@ -97,6 +109,14 @@ public abstract class Line implements LinkHandler {
         if (isReady && nowNanos - spokeNanos > KEEP_ALIVE_NANOS) {
             spokeNanos = nowNanos;
             writeHeartbeat();
+        }
+    }
+
+    final void sendSoon(DirectBuffer bytes, int offset, int length) {
+        link.send(bytes, offset, length);
+        if (!isUnflushed) {
+            isUnflushed = true;
+            room.unflushed().add(this);
         }
     }
 

@@ -15,8 +15,13 @@ public final class Split {
     /** Under a process's 20,000 open files. */
     private static final int MOST_SOCKETS = 16_000;
 
-    private static final int RATE_PER_SHARE = 25_000;
+    private static final int RATE_PER_SCHEDULE = 25_000;
     private static final int RATE_PER_SERVER = 100_000;
+
+    /** That takes about a quarter of a processor, and on a full machine no thread gets more than half of one (journal/1830). */
+    private static final int RATE_PER_THREAD = 4_500;
+
+    private static final int MOST_THREADS = 16;
 
     public final Workload whole;
     public final Workload binary;
@@ -84,8 +89,30 @@ public final class Split {
         return needed(webTraders, MOST_SOCKETS, shares.webRequests(), RATE_PER_SERVER);
     }
 
+    /** For each of them. With more, each would make smaller batches. */
+    int webThreads() {
+        return Math.max(2, threadsFor(shares.webRequests() / webServers()));
+    }
+
+    /** For each of so many front ends. */
+    public int fixThreads(int frontEnds) {
+        return threadsFor(shares.fixRequests() / frontEnds);
+    }
+
+    /** The traffic depends on this number. */
+    public int schedules() {
+        return needed(traders(), MOST_SOCKETS / 2, shares.webRequests() + shares.fixRequests(), RATE_PER_SCHEDULE);
+    }
+
+    /** A busy schedule gets two threads. */
     public int loadShares() {
-        return needed(traders(), MOST_SOCKETS / 2, shares.webRequests() + shares.fixRequests(), RATE_PER_SHARE);
+        double each = (shares.webRequests() + shares.fixRequests()) / Math.max(1, schedules());
+        boolean bothHaveTraders = traders() >= MOST_SOCKETS / 2;
+        return bothHaveTraders && threadsFor(each) > 1 ? 2 * schedules() : schedules();
+    }
+
+    private int threadsFor(double shareOfRate) {
+        return needed(MOST_THREADS, MOST_THREADS, shareOfRate, RATE_PER_THREAD);
     }
 
     /** As many as its open files allow. */

@@ -42,8 +42,7 @@ abstract class WebLine extends Line {
     }
 
     final void write(String text) {
-        link.send(new UnsafeBuffer(text.getBytes(StandardCharsets.ISO_8859_1)), 0, text.length());
-        link.flush();
+        sendSoon(new UnsafeBuffer(text.getBytes(StandardCharsets.ISO_8859_1)), 0, text.length());
     }
 
     static String operation(Instruction instruction) {

@@ -125,6 +125,7 @@ public final class WebServers implements AutoCloseable {
                 "--cluster=" + cluster.clusterFile(),
                 "--session=" + split.serversSessionId(),
                 "--port=0",
+                "--threads=" + split.webThreads(),
                 "--address-file=" + addressFile(server),
                 "--connections=" + NO_LIMIT,
                 "--requests-per-second=" + NO_LIMIT,
