@@ -26,7 +26,7 @@ import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
 
 class PostgresHistoryTest extends HistoryScene {
-    private static final String AWKWARD = "=1+1,\"a\" \\N'); drop table fills; --";
+    private static final String AWKWARD = "+1+1,\"a\" \\N'); drop table fills; --";
 
     private final Queue<String> told = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean trading = new AtomicBoolean(true);
