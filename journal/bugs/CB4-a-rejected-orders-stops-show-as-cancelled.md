@@ -1,6 +1,6 @@
 # CB4: A rejected order's stops show as cancelled
 
-Status: open. No fix has been built.
+Status: fixed.
 
 Found by: an outside test of the clients, at f7269d1f2.
 
@@ -12,7 +12,16 @@ A web order with a stop-loss is rejected, or is the copy of one that was accepte
 
 Stops go to the venue before their order, as orders of their own. No response says whether an order ever claimed them.
 
-## Options
+## Fix
 
-The stream could hold such an acceptance back until the session's next outcome. The history can tell too: a stop was claimed exactly if one of its session's next four requests was accepted as an order that is not reduce-only, no later than the stop's cancel.
-But leaving rows out after a page has been chosen can make it empty, and ccxt then stops paging. So the test must go into the search for ended orders, in both layouts.
+The stream holds such an acceptance back until its session's next order is accepted, and drops it if it is cancelled first.
+
+The history keeps the rows, and its search for ended orders passes over them. A stop that ended with `ParentEnded` is shown only if one of its session's next four requests was accepted by then, as an order that is not reduce-only. The test is in the search itself, since ccxt stops paging at an empty page.
+
+## Cost
+
+Four look-ups by index for each such stop on a page.
+
+## Test
+
+`theStopsOfARejectedOrderAreNeverShown` in `testing/ccxt/requests.test.js`.

@@ -1,6 +1,6 @@
 # CD5: A partial stop that was resent during a stall closed twice
 
-Status: fixed, but for one round trip.
+Status: fixed, unless the same stops have been set four times before.
 
 Found by: an outside test of the fixes, at 680c42423.
 
@@ -14,9 +14,12 @@ The fix of CB6 looked for the stops only before it placed them, and both copies 
 
 ## Fix
 
-A request looks again afterwards, and cancels its own partial stops if older ones have all the same terms. It answers 0, since the position has what it asked for.
+Requests of one key for the same partial stops share a nonce, which the venue takes only once. A request that finds it spent looks again. If the stops are there, it answers 0. If the position has changed or a stop has been released since its first look, it says that the outcome is unknown.
+Otherwise an earlier request has spent the nonce, and it tries the next of four.
 
-Both stops wait for that one round trip. If the price reaches them meanwhile, or the server dies, they still close twice. Only an ID in the request would prevent that, and ccxt sends none.
+A tag could not serve, since a rejection takes it for good. A rule of the core could not either, since it sees only the last of a request's stops.
+
+Copies through two keys share no nonce, and nor does a fifth request for the very same stops. Those look again afterwards, and the later one cancels its own. Both stops wait for that one round trip.
 
 ## Test
 
@@ -24,4 +27,4 @@ Both stops wait for that one round trip. If the price reaches them meanwhile, or
 
 ## Cost
 
-One more query for a request in the mode `Partial`.
+One more query for a request in the mode `Partial`, and a round trip and a query for each earlier request with the same terms, up to four.

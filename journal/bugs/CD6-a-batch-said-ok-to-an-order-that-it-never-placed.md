@@ -22,4 +22,4 @@ A duplicate gets 0 only if the order is seen to have the request's terms. What c
 
 ## Cost
 
-ccxt again calls a true copy rejected if it is a buy by amount, has stops attached, is a stop that waits no longer, or was amended or cut to its position.
+A true copy whose order no longer shows its terms now needs [the history](WE7-ccxt-called-a-resent-batchs-live-orders-rejected.md).

@@ -1,6 +1,6 @@
 # UL24: An old timeline passes for a loss
 
-Status: open. No fix has been built.
+Status: fixed once cluster version 7 is final.
 
 Found by: reading [journal 851](../851-removing-the-unsafe-ways.md).
 
@@ -18,8 +18,12 @@ The core keeps a session's last number for only four ended timelines.
 |---|---|
 | Admit it unless a known loss has followed its timeline | The numbers also catch losses that the venue does not know of, as after old disks. That would trade a needless notice for a missed one |
 | Keep more ends | It only moves the bound, and the verdict of a login has a fixed size |
-| Read the client's last response from the archive, and compare its sequence number with the end of the named timeline | That is exact. It needs a new question from the front end to the gateway replicas, and is the one to build |
+| Read the client's last response from the archive, and compare its sequence number with the end of the named timeline | Chosen. It is exact, and is a new question to the gateway replicas (`OldResponse`) |
+
+## Cost
+
+Such a login reads one response first. If that is no longer retained, it is told of a loss as before. A subscriber to market data is still told after five restarts, and starts again from a snapshot.
 
 ## Test
 
-`TimelineTest.oneThatWasAwayWhileItsSessionWasUsedInFiveTimelinesHasLostNothing` is expected to fail.
+`TimelineTest.oneThatWasAwayWhileItsSessionWasUsedInFiveTimelinesHasLostNothing`.

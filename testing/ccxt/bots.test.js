@@ -85,6 +85,14 @@ async function aResentBatchCallsNoAcceptedOrderRejected() {
   assert.deepEqual([await codes(...exits), await codes(...exits)], [[0, 0, 0], [0, 0, 0]]);
   const others = [exit('exit', 0.01, 61_000), { ...exits[2], params: { ...exits[2].params, clientOrderId: 'close' } }, exit('guard', 0.005), { ...batch[0], params: { clientOrderId: 'rests', postOnly: true } }];
   assert.deepEqual(await codes(...others), [110072, 110072, 110072, 110072]);
+
+  const guarded = (triggerPrice) => ({ ...bid('guarded', 58_000), params: { clientOrderId: 'guarded', stopLoss: { triggerPrice }, takeProfit: { triggerPrice: 70_000 } } });
+  const byAmount = (cost) => ({ symbol: 'BTC/USD', type: 'market', side: 'buy', amount: cost, params: { clientOrderId: 'amount', cost } });
+  assert.deepEqual([await codes(guarded(50_000)), await codes(byAmount(100))], [[0], [0]]);
+  await patiently(() => trader.editOrder(undefined, PERPETUAL, 'limit', 'buy', 0.02, 58_500, { clientOrderId: 'rests' }));
+  await patiently(() => trader.cancelOrder(undefined, PERPETUAL, { orderLinkId: 'guard' }));
+  assert.deepEqual([await codes(batch[0], guarded(50_000), exits[2]), await codes(byAmount(100))], [[0, 0, 0], [0]]);
+  assert.deepEqual([await codes(guarded(51_000)), await codes(byAmount(200))], [[110072], [110072]]);
 }
 
 async function fundingAndClosedProfitAreThoseOfTheLedger() {

@@ -1,7 +1,7 @@
 // A request is carried out as it was given, or refused, and its answer is its own.
 import assert from 'node:assert/strict';
 import ccxt from 'ccxt';
-import { admittedSocket, letVenueTimePass, newSpot, newTrader, place, play } from './scenes.js';
+import { admittedSocket, authArgs, letVenueTimePass, listen, newSpot, newTrader, place, play } from './scenes.js';
 import { createKey, eventually, meridian, patiently, ready, startWebServer, url } from './venue.js';
 
 const [SPOT, PERPETUAL] = ['BTC/USD', 'BTC/USD:USD'];
@@ -244,11 +244,38 @@ async function copiesOfAStopForAPartThatOverlapLeaveOne() {
     await Promise.all(['0.01', '0.010', '0.0100'].map((size) => patiently(() => set(size)).catch((failure) => assert.match(failure.message, /110072/))));
     assert.equal((await patiently(() => holder.privateGetV5OrderRealtime(book))).result.list.length, round);
   }
+  assert.deepEqual(await patiently(() => holder.fetchCanceledOrders(PERPETUAL, undefined, undefined, { trigger: true })), [], 'no second one was live for a moment');
+
+  const again = () => patiently(() => holder.privatePostV5PositionTradingStop({ ...book, tpslMode: 'Partial', stopLoss: '50001', slSize: '0.01' }));
+  for (let round = 0; round < 6; round++) {
+    await patiently(() => holder.cancelAllOrders(PERPETUAL));
+    await again();
+    assert.equal((await patiently(() => holder.privateGetV5OrderRealtime(book))).result.list.length, 1);
+  }
+}
+
+async function theStopsOfARejectedOrderAreNeverShown() {
+  const trader = await newTrader(295);
+  const stream = await listen('private');
+  await stream.ask('auth', ...authArgs(trader, Date.now() + 59_000));
+  await stream.ask('subscribe', 'order');
+  const bid = (price, trigger) => trader.createOrder(PERPETUAL, 'limit', 'buy', 0.01, price, { clientOrderId: `for-${price}`, stopLoss: { triggerPrice: trigger } });
+
+  await assert.rejects(patiently(() => bid(90_000, 50_001)), ccxt.InvalidOrder);
+  const { id } = await patiently(() => bid(59_000, 50_002));
+  await assert.rejects(patiently(() => bid(59_000, 50_003)), /110072/);
+  await patiently(() => trader.cancelOrder(id, PERPETUAL));
+
+  const stops = (orders) => orders.filter(({ triggerPrice }) => Number(triggerPrice)).map((stop) => `${Number(stop.triggerPrice)} ${stop.orderStatus}`);
+  await eventually(() => assert.deepEqual(stops(stream.of('order').flatMap(({ data }) => data)), ['50002 Untriggered', '50002 Cancelled']));
+  assert.deepEqual(stops((await patiently(() => trader.privateGetV5OrderHistory({ category: 'linear' }))).result.list), ['50002 Cancelled']);
+  stream.close();
 }
 
 await play(
   aRequestThatRepeatsAStopForAPartDoesTheRest,
   copiesOfAStopForAPartThatOverlapLeaveOne,
+  theStopsOfARejectedOrderAreNeverShown,
   aResentStopForAPartIsNotAddedAgain,
   requestsForOnePositionsStopsThatOverlapLeaveOneOfEachKind,
   noFieldOfAnOrderIsIgnored,

@@ -50,6 +50,13 @@ public record StreamHistory(long timeline, long firstSent, long firstInDoubt, Li
         return named != timeline && nextNumber > last + 1 ? OptionalLong.of(last) : OptionalLong.empty();
     }
 
+    /** Whether the named timeline may only be too old for its end to be remembered. */
+    public boolean mayHaveForgotten(long named) {
+        return named != TimelineName.NONE
+                && ends.size() == MOST_ENDS
+                && ends.stream().noneMatch(end -> end.timeline() == named);
+    }
+
     /** Both branches have used these numbers, and without a timeline nothing says from which the client has them. */
     public boolean isInDoubt(long named, long nextNumber) {
         return named == TimelineName.NONE && firstInDoubt != NO_DOUBT && nextNumber > firstInDoubt;

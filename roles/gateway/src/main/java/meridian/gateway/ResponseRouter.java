@@ -9,6 +9,7 @@ import meridian.delivery.LoginVerdict;
 import meridian.delivery.Question;
 import meridian.delivery.orders.AccountResponses;
 import meridian.delivery.orders.MayMove;
+import meridian.delivery.orders.OldResponse;
 import meridian.delivery.orders.ReplayAfterLogin;
 import meridian.delivery.orders.Standing;
 import meridian.platform.Miniature;
@@ -158,6 +159,8 @@ final class ResponseRouter implements Role {
                                 awaited::onQuestion,
                                 MayMove.TOPIC,
                                 this::answerWhetherItMayMove,
+                                OldResponse.TOPIC,
+                                question -> OldResponses.answer(replica, question),
                                 AccountResponses.TOPIC,
                                 question -> followed.onQuestion(question)));
                 followed = new FollowedAccounts(replica, frontEnds);

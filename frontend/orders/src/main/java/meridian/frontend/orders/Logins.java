@@ -11,11 +11,13 @@ import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import meridian.delivery.Guesses;
 import meridian.delivery.HomeAddresses;
 import meridian.delivery.LoginVerdict;
 import meridian.delivery.Replay;
 import meridian.delivery.ReplicaPair;
+import meridian.delivery.orders.OldResponse;
 import meridian.delivery.orders.Standing;
 import meridian.platform.Clock;
 import meridian.platform.Node;
@@ -67,6 +69,7 @@ final class Logins {
                     : one.attempt().receivedNanos() - other.attempt().receivedNanos());
 
     private final Clock clock;
+    private final IntSupplier finalVersion;
     private final ReplicaPair replicas;
     private final Intake intake;
     private final SequencedLogins sequenced;
@@ -96,6 +99,7 @@ final class Logins {
             BooleanSupplier full) {
         Node node = reception.node();
         clock = node.clock();
+        finalVersion = node::finalVersion;
         guesses = reception.guesses();
         homes = reception.homes();
         this.replicas = replicas;
@@ -229,18 +233,39 @@ final class Logins {
         }
     }
 
-    /** A login that is bound to fail must not end a connection that works, so where there is one, its first response is looked for. */
     private void onAdmitted(LoginAttempt attempt, Standing standing, boolean isFinal) {
         LoginVerdict verdict = standing.verdict();
         if (attempt.onlyFollows() && attempt.connection() instanceof Connection connection) {
             followers.add(connection, attempt.claim(), verdict);
             return;
         }
-        long first = attempt.firstResponse();
-        OptionalLong lostAfter = verdict.responses().lostAfter(attempt.timeline(), first);
-        if (lostAfter.isPresent()) {
+        OptionalLong lostAfter = verdict.responses().lostAfter(attempt.timeline(), attempt.firstResponse());
+        if (lostAfter.isEmpty()) {
+            onHistoryStands(attempt, standing);
+        } else if (verdict.responses().mayHaveForgotten(attempt.timeline())
+                && finalVersion.getAsInt() >= OldResponse.VERSION) {
+            askAboutLastResponse(attempt, standing, isFinal);
+        } else {
             onHistoryLost(attempt, verdict, lostAfter.getAsLong(), isFinal);
-        } else if (standing.logsInOften() && rationed.incrementAndGet(attempt.sessionId()) > RATION) {
+        }
+    }
+
+    private void askAboutLastResponse(LoginAttempt attempt, Standing standing, boolean isFinal) {
+        OldResponse last = new OldResponse(attempt.sessionId(), attempt.firstResponse() - 1, attempt.timeline());
+        replicas.ask(OldResponse.TOPIC, last.encode(), (answer, offset, length) -> {
+            switch (OldResponse.Finding.decode(answer, offset)) {
+                case STANDS -> onHistoryStands(attempt, standing);
+                case MAY_BE_LOST -> onHistoryLost(attempt, standing.verdict(), 0, isFinal);
+                case OUT_OF_REACH -> retry(attempt, "response " + last.number() + " cannot be had here just now");
+            }
+        });
+    }
+
+    /** A login that is bound to fail must not end a connection that works, so where there is one, its first response is looked for. */
+    private void onHistoryStands(LoginAttempt attempt, Standing standing) {
+        LoginVerdict verdict = standing.verdict();
+        long first = attempt.firstResponse();
+        if (standing.logsInOften() && rationed.incrementAndGet(attempt.sessionId()) > RATION) {
             // Not kept for later, when it would evict a newer login made elsewhere.
             attempt.tryAgain("this session logs in too often");
         } else if (verdict.holder() == 0

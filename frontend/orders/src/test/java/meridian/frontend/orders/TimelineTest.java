@@ -132,7 +132,6 @@ class TimelineTest {
     }
 
     @Test
-    @ExpectedToFail(value = "UL24: a session remembers four timelines", withExceptions = AssertionError.class)
     void oneThatWasAwayWhileItsSessionWasUsedInFiveTimelinesHasLostNothing() {
         long last = restOrdersAndRestart();
         for (int restart = 0; restart < 4; restart++) {
@@ -141,6 +140,7 @@ class TimelineTest {
             venue.runMillis(20);
         }
 
+        expectHistoryLost(resume(FIRST_TIMELINE, last + 2));
         assertThat(resume(FIRST_TIMELINE, last + 1).accepted).isTrue();
     }
 

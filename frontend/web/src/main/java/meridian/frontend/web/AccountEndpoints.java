@@ -94,8 +94,7 @@ record AccountEndpoints(
         });
     }
 
-    private CompletableFuture<JsonObject> past(
-            Reader reader, boolean isOfFills, Function<AccountPast, JsonObject> question) {
+    <T> CompletableFuture<T> past(Reader reader, boolean isOfFills, Function<AccountPast, T> question) {
         Key key = reader.key();
         long receivedNanos = System.nanoTime();
         return read(
@@ -114,7 +113,7 @@ record AccountEndpoints(
     }
 
     /** The history can be ahead of the replica that has admitted the key, and so be past the key's revocation. Then the venue is asked again. */
-    private CompletableFuture<JsonObject> release(Key key, AccountPast past, JsonObject answer) {
+    private <T> CompletableFuture<T> release(Key key, AccountPast past, T answer) {
         long timeline = past.ids().timelines().present();
         long sequence = past.history().readThrough();
         markets.requireTimeline(timeline);

@@ -233,11 +233,11 @@ final class AccountStream implements AccountFollower.Listener, Duty {
         while (!unpublished.isEmpty() && isOfKnownBook(unpublished.element().response())) {
             AccountFollower.Sent sent = unpublished.remove();
             key.onTold(ids.timelines().present(), sent.response().sequence());
-            OrderState order = orders.apply(sent);
+            List<OrderState> shown = orders.apply(sent);
             if (sent.response().sequence() <= listed.sequence()) {
                 continue; // It came before any subscription, and its order may not be known.
             }
-            if (order != null && ordersAreWanted) {
+            for (OrderState order : ordersAreWanted ? shown : List.<OrderState>of()) {
                 changed.add(AccountDocuments.order(
                         order, markets.withId(order.terms().instrumentId()), ids, listed::timeNanos));
             }
@@ -247,7 +247,7 @@ final class AccountStream implements AccountFollower.Listener, Duty {
                         OpenOrders.execution(
                                 sent.sessionId(),
                                 fill,
-                                order == null ? "" : order.terms().tag()),
+                                shown.isEmpty() ? "" : shown.get(0).terms().tag()),
                         market,
                         ids));
                 if (!market.isSpot()) {

@@ -17,9 +17,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import meridian.client.OrderName;
+import meridian.client.query.OwnOrder;
 
 /** Several requests about orders under one signature. They are sent in their order, and each has an outcome of its own. */
-record Batch(Trading trading, Keyring.Signed signed, Program program, Caller payer, long receivedNanos) {
+record Batch(
+        Trading trading,
+        AccountEndpoints accounts,
+        Keyring.Signed signed,
+        Program program,
+        Caller payer,
+        long receivedNanos) {
     /** By path. */
     static final Map<String, String> OPERATIONS = Map.of(
             "/v5/order/create-batch", "create", "/v5/order/amend-batch", "amend", "/v5/order/cancel-batch", "cancel");
@@ -90,10 +97,25 @@ record Batch(Trading trading, Keyring.Signed signed, Program program, Caller pay
                     if (unanswered != null || first.isEmpty()) {
                         throw Refusal.unknownOutcome();
                     }
-                    if (!OrderRequests.asksFor(first.get(), fields, trading.markets())) {
-                        throw refusal;
+                    return first.get();
+                })
+                .thenCompose(first -> answerIfCopyOf(first, new AskedOrder(fields, trading.markets()), refusal));
+    }
+
+    /** Without the history, the duplicate's code stands. That is true of a copy too. */
+    private CompletableFuture<JsonObject> answerIfCopyOf(OwnOrder first, AskedOrder asked, Refusal duplicate) {
+        if (asked.isSeenIn(first)) {
+            return CompletableFuture.completedFuture(duplicate.result);
+        }
+        return accounts.past(
+                        new AccountEndpoints.Reader(signed.key(), program),
+                        false,
+                        past -> past.read(first.orderId(), history -> asked.wasPlacedAs(first, history)))
+                .handle((isCopy, unavailable) -> {
+                    if (unavailable != null || !isCopy) {
+                        throw duplicate;
                     }
-                    return refusal.result;
+                    return duplicate.result;
                 });
     }
 

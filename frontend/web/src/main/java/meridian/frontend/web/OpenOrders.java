@@ -1,5 +1,6 @@
 package meridian.frontend.web;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import meridian.history.read.AccountHistory;
 import meridian.history.read.OrderState;
 import meridian.protocol.Envelope;
 import meridian.protocol.Quotes;
+import meridian.protocol.sbe.Attachment;
 import meridian.protocol.sbe.ExtendedOrderAcceptedDecoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MessageHeaderDecoder;
@@ -24,6 +26,9 @@ final class OpenOrders {
 
     private final Markets markets;
     private final Map<OrderState.Id, Open> orders = new HashMap<>();
+    /** By session. */
+    private final Map<Integer, List<OrderState>> unclaimed = new HashMap<>();
+
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
 
     /** The responses must begin no later than the first of the reports. */
@@ -55,8 +60,37 @@ final class OpenOrders {
                 fill.notional() == Response.OrderFilled.NOT_REPORTED ? null : fill.notional());
     }
 
+    /**
+     * Returns the orders to be shown for it, of which the last is the one that it has changed. A stop that is sent ahead of its order is
+     * shown only with that, since it was never a stop if the order is rejected.
+     */
+    List<OrderState> apply(AccountFollower.Sent sent) {
+        OrderState order = changeBy(sent);
+        if (order == null) {
+            return List.of();
+        }
+        List<OrderState> held = unclaimed.getOrDefault(sent.sessionId(), List.of());
+        if (!(sent.response() instanceof Response.OrderAccepted) || !isExtended(sent)) {
+            return held.contains(order) && held.remove(order) ? List.of() : List.of(order);
+        }
+        var fields = new ExtendedOrderAcceptedDecoder().wrapAndApplyHeader(sent.message(), 0, header);
+        if (fields.attachTo() == Attachment.Order) {
+            unclaimed.computeIfAbsent(sent.sessionId(), id -> new ArrayList<>()).add(order);
+            return List.of();
+        }
+        if (held.isEmpty()) {
+            return List.of(order);
+        }
+        held.add(order);
+        return unclaimed.remove(sent.sessionId());
+    }
+
+    private static boolean isExtended(AccountFollower.Sent sent) {
+        return Envelope.templateId(sent.message(), 0) == ExtendedOrderAcceptedDecoder.TEMPLATE_ID;
+    }
+
     /** Returns the order that it has changed, or null. */
-    OrderState apply(AccountFollower.Sent sent) {
+    private OrderState changeBy(AccountFollower.Sent sent) {
         Response response = sent.response();
         long timeNanos = response.timeNanos();
         if (response instanceof Response.OrderAccepted accepted) {
@@ -106,7 +140,7 @@ final class OpenOrders {
         OrderState.Terms terms = new OrderState.Terms(
                 order.instrumentId(), order.side(), null, null, null, TriggerKind.None, TriggerSource.Mark, "");
         long triggerPrice = 0;
-        if (Envelope.templateId(sent.message(), 0) == ExtendedOrderAcceptedDecoder.TEMPLATE_ID) {
+        if (isExtended(sent)) {
             var fields = new ExtendedOrderAcceptedDecoder().wrapAndApplyHeader(sent.message(), 0, header);
             triggerPrice = fields.triggerPrice();
             terms = new OrderState.Terms(

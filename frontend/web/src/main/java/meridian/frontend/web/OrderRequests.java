@@ -8,10 +8,8 @@ import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import meridian.client.OrderName;
-import meridian.client.query.OwnOrder;
 import meridian.protocol.Envelope;
 import meridian.protocol.sbe.CancelAccountOrderEncoder;
-import meridian.protocol.sbe.ExtendedOrderDecoder;
 import meridian.protocol.sbe.ExtendedOrderEncoder;
 import meridian.protocol.sbe.Flag;
 import meridian.protocol.sbe.MassCancelEncoder;
@@ -134,26 +132,6 @@ final class OrderRequests {
                 throw Refusal.badParameter("triggerPrice is missing");
             }
         });
-    }
-
-    /** Whether the order is seen to have the request's terms. It shows no amount to spend and no stops, nor a trigger once it has ended. */
-    static boolean asksFor(OwnOrder order, Query fields, Markets markets) {
-        Market market = markets.findAtAnyAge(fields.category(), fields.text("symbol"));
-        ExtendedOrderDecoder asked = new ExtendedOrderDecoder()
-                .wrapAndApplyHeader(create(fields, market, "", trigger -> true), 0, new MessageHeaderDecoder());
-        return asked.instrumentId() == order.instrumentId()
-                && asked.side() == order.side()
-                && asked.orderType() == order.type()
-                && asked.timeInForce() == order.timeInForce()
-                && (asked.reduceOnly() == Flag.Yes) == order.reduceOnly()
-                && (asked.orderType() == OrderType.Market || asked.price() == order.price())
-                && asked.quoteAmount() == 0
-                && asked.quantity() == order.quantity()
-                && asked.triggerPrice() == order.triggerPrice()
-                && (asked.triggerPrice() == 0
-                        || (asked.triggerSource() == order.triggerSource()
-                                && (lacksDirection(fields, market) || asked.triggerKind() == order.triggerKind())))
-                && StopTerms.ofOrder(fields, market).isEmpty();
     }
 
     static void attachStops(UnsafeBuffer order, int stops) {

@@ -27,7 +27,7 @@ record PrivateApi(
         payer.admit();
         String batched = Batch.OPERATIONS.get(request.path());
         if (batched != null) {
-            return new Batch(trading, signed, request.program(), payer, receivedNanos)
+            return new Batch(trading, accounts, signed, request.program(), payer, receivedNanos)
                     .carryOut(batched, JsonText.object(body));
         }
         return Trading.POSTS

@@ -2,6 +2,7 @@ package meridian.frontend.web;
 
 import io.vertx.core.json.JsonObject;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -22,6 +23,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * is never without, and of two requests that overlap the later one sees the other's.
  */
 final class TradingStop {
+    /** Each earlier request for the same parts has spent one, for as long as the venue remembers. */
+    private static final int SHARED_NONCES = 4;
+
     private final Trading trading;
     private final Trading.Instruction instruction;
     private final Ids ids;
@@ -30,6 +34,12 @@ final class TradingStop {
     private final boolean isPartial;
 
     private List<StopTerms> added;
+
+    /** The position's, when it was first looked at. */
+    private long sizeAtFirst;
+
+    /** How many of the nonces that all requests for these parts share have been found spent. */
+    private int sharedNoncesSpent;
 
     /** Each stop that is sent has a nonce of its own. */
     private int stopsSent;
@@ -55,7 +65,7 @@ final class TradingStop {
                                 KeySession.DEADLINE_NANOS,
                                 trading.queries().askForOrders(instruction.key(), this::closingSide),
                                 Refusal::notCarriedOut)
-                        .thenCompose(this::place)
+                        .thenCompose(side -> place(side, begun))
                         .thenCompose(placed -> cancelReplaced(begun, placed)));
         return Refusal.after(KeySession.UNKNOWN_NANOS, answer, Refusal::unknownOutcome);
     }
@@ -73,15 +83,19 @@ final class TradingStop {
     }
 
     private Side closingSide(GuestQueries venue) {
-        long size = venue.account(0).positions().stream()
-                .filter(held -> held.instrumentId() == market.id())
-                .mapToLong(AccountStatement.Position::size)
-                .sum();
-        if (size == 0) {
+        sizeAtFirst = size(venue);
+        if (sizeAtFirst == 0) {
             throw Refusal.badParameter("the account has no position on " + market.symbol());
         }
         leaveCopiesOut(venue);
-        return size > 0 ? Side.Sell : Side.Buy;
+        return sizeAtFirst > 0 ? Side.Sell : Side.Buy;
+    }
+
+    private long size(GuestQueries venue) {
+        return venue.account(0).positions().stream()
+                .filter(held -> held.instrumentId() == market.id())
+                .mapToLong(AccountStatement.Position::size)
+                .sum();
     }
 
     /** Stops for a part add up, and the request has no ID. So those that would only double the position's are taken for copies. */
@@ -104,7 +118,45 @@ final class TradingStop {
         return parts().stream().allMatch(stop -> open.stream().anyMatch(stop::isOf));
     }
 
-    /** A copy that overlaps the first request has not seen its stops beforehand. The later of the two takes its own back. */
+    /**
+     * A copy that overlaps the first request has not seen its stops beforehand. So requests for the same parts share a nonce, which the
+     * venue takes only once. This is for the request that has found it spent.
+     */
+    private CompletableFuture<List<Response>> placeUnlessCopy(Side side, Response begun) {
+        return trading.queries()
+                .askForOrders(instruction.key(), venue -> {
+                    List<OwnOrder> open = venue.openOrders(0, market.id());
+                    if (hasAllParts(open)) {
+                        added = added.stream().filter(this::replacesOthers).toList();
+                    } else if (size(venue) != sizeAtFirst
+                            || open.stream().anyMatch(order -> mayHaveBeenReleased(order, side, begun))) {
+                        throw Refusal.unknownOutcome(
+                                "another request for these stops may have had them trigger, so fetch the position");
+                    }
+                    return ++sharedNoncesSpent;
+                })
+                .thenCompose(spent -> place(side, begun));
+    }
+
+    private boolean mayHaveBeenReleased(OwnOrder order, Side side, Response begun) {
+        return order.orderId() > begun.sequence()
+                && order.side() == side
+                && order.reduceOnly()
+                && order.attachTo() == Attachment.None;
+    }
+
+    private boolean sharesNonce() {
+        return !parts().isEmpty() && sharedNoncesSpent < SHARED_NONCES;
+    }
+
+    private UnsafeBuffer withSharedNonce(UnsafeBuffer request, Side side) {
+        String terms = Batch.digest(
+                List.of(market.id(), side, parts(), sharedNoncesSpent).toString());
+        return OrderRequests.once(
+                HexFormat.fromHexDigitsToLong(terms, 0, 16), instruction.madeMillis(), request.byteArray());
+    }
+
+    /** Copies that share no nonce, as through two keys, can both place theirs. The later of the two takes its own back. */
     private Stream<OrderName> doubled(List<OwnOrder> open, List<Response> placed) {
         if (placed.isEmpty()) {
             return Stream.empty();
@@ -122,8 +174,11 @@ final class TradingStop {
     }
 
     /** Gives their acceptances, or fails. Before cluster version 7 the venue calls the last one's claim to the others an invalid field. */
-    private CompletableFuture<List<Response>> place(Side side) {
+    private CompletableFuture<List<Response>> place(Side side, Response begun) {
         return sendStops(side, true).thenCompose(outcomes -> {
+            if (sharesNonce() && isRejected(outcomes.get(added.size() - 1), RejectReason.Replayed)) {
+                return placeUnlessCopy(side, begun);
+            }
             if (outcomes.stream().noneMatch(Response.Rejected.class::isInstance)) {
                 return CompletableFuture.completedFuture(outcomes);
             }
@@ -166,7 +221,10 @@ final class TradingStop {
             UnsafeBuffer request =
                     stop.request(market, side, waitsForLast ? Attachment.Order : Attachment.Position, before);
             OrderRequests.attachStops(request, together && !waitsForLast ? before.size() : 0);
-            requests.add(instruction.once(request, ++stopsSent));
+            requests.add(
+                    together && !waitsForLast && sharesNonce()
+                            ? withSharedNonce(request, side)
+                            : instruction.once(request, ++stopsSent));
         }
         return sendAll(requests, instruction.receivedNanos());
     }

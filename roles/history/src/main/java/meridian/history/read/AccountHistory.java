@@ -104,23 +104,28 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
     public record Entry(
             long sequence, long timeNanos, String kind, int assetId, long amount, int instrumentId, long executionId) {}
 
-    /** By the time at which they ended. An order whose acceptance the history lacks is left out. */
+    /** By the time at which they ended. An order whose acceptance the history lacks is left out, and so is a stop that was sent for an order which was rejected. */
     public List<OrderState> endedOrders(Books books, Endings wanted, Page page) throws SQLException {
         long startNanos = System.nanoTime();
         OrderSearch search = search();
         // The inner limit has the endings sorted first, so that only those up to a full page are looked up.
         String ended = """
                 select * from (
-                    select time_nanos, account_id, session_id, order_ref from fills
+                    select time_nanos, account_id, session_id, order_ref, 0 as parent_ended from fills
                     where ? and account_id = ? and time_nanos between ? and ? and open_quantity = 0 and %1$s
                     union all
-                    select time_nanos, account_id, session_id, order_ref from %2$s and ?
+                    select time_nanos, account_id, session_id, order_ref, case when cancel_reason = 'ParentEnded' then 1 else 0 end from %2$s and ?
                     order by 1 desc, 3 desc, 4 desc limit 9223372036854775807) as e
                 where (
                     select count(*) from %3$s and %1$s and time_nanos between ? and ?
                         and case when trigger_kind is null then ? else ? or (? and (select count(*) from %4$s) > 0) end) > 0
+                    and case when parent_ended = 0 then 1 else %5$s end > 0
                 order by 1 desc, 3 desc, 4 desc limit ?""".formatted(
-                books.condition(), search.cancels(), search.event("Accepted", "e"), search.event("Triggered", "e"));
+                        books.condition(),
+                        search.cancels(),
+                        search.event("Accepted", "e"),
+                        search.event("Triggered", "e"),
+                        search.parentsOf("e"));
         List<OrderState.Id> ids = inSlices(page, "fills where open_quantity = 0 and", (from, through) -> {
             List<Object> values = new ArrayList<>(List.of(wanted.filled(), accountId, from, through));
             values.addAll(search.valuesForCancels(from, through));
@@ -167,6 +172,19 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
                     .forEach(found.order.acceptedNanos(), fill -> found.order.onFilled(fill, valuation.apply(fill)));
         }
         return Optional.ofNullable(found.order);
+    }
+
+    /** With the terms that it had when it was accepted, and none of its later events. */
+    public Optional<OrderState> asPlaced(OrderState.Id id) throws SQLException {
+        return sql
+                .list(
+                        "select * from (select * from " + search().eventsOfOrder() + ") as e where event = 'Accepted'",
+                        row -> accepted(id, row),
+                        accountId,
+                        id.sessionId(),
+                        id.orderRef())
+                .stream()
+                .findFirst();
     }
 
     /** 0 if the history lacks it. */

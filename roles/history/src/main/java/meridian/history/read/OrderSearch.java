@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import meridian.history.rows.OrderPacks;
 import meridian.history.sql.PackedLayout;
 import meridian.history.sql.Sql;
@@ -13,6 +15,8 @@ import meridian.protocol.Quotes;
 /** Finds one account's order events by an index, whether they are rows or in packs. A condition on an event alone would open every pack. */
 final class OrderSearch {
     private record Tagged(long sequence, OrderState.Id order) {}
+
+    private static final int MOST_ATTACHED_STOPS = 4;
 
     private final Sql sql;
     private final int accountId;
@@ -33,15 +37,27 @@ final class OrderSearch {
 
     /** Goes after {@code from}, and finds an event that comes once in an order's life, for the order in another table's row. */
     String event(String event, String row) {
-        String number = row + ".order_ref % " + Quotes.orderRef(0, 1);
-        return table() + " where " + sameOrder(row) + " and event = '" + event + "'"
+        return event(event, row, row + ".order_ref");
+    }
+
+    /** Counts the orders that can have claimed the stop in that row, before it ended. Only other stops can come between a stop and its order. */
+    String parentsOf(String row) {
+        return IntStream.rangeClosed(1, MOST_ATTACHED_STOPS)
+                .mapToObj(later -> "(select count(*) from %s and reduce_only = 0 and time_nanos <= %s.time_nanos)"
+                        .formatted(event("Accepted", row, "(%s.order_ref + %d)".formatted(row, later)), row))
+                .collect(Collectors.joining(" + "));
+    }
+
+    private String event(String event, String row, String orderRef) {
+        String number = orderRef + " % " + Quotes.orderRef(0, 1);
+        return table() + " where " + sameOrder(row, orderRef) + " and event = '" + event + "'"
                 + ifPacked(" and pack_block = %1$s / %2$s and pack_low <= %1$s %% %2$s and pack_high >= %1$s %% %2$s"
                         .formatted(number, OrderPacks.ORDERS_PER_BLOCK));
     }
 
     /** The same for the events that gave the order new tags, which are never packed. */
     String newTags(String row) {
-        return rowsWhere() + sameOrder(row) + " and event = 'Replaced' and tag is not null";
+        return rowsWhere() + sameOrder(row, row + ".order_ref") + " and event = 'Replaced' and tag is not null";
     }
 
     /** Goes after {@code from}, and takes {@link #valuesForCancels}. */
@@ -126,9 +142,9 @@ final class OrderSearch {
                 .orElse(0L);
     }
 
-    private static String sameOrder(String row) {
-        return "account_id = %1$s.account_id and session_id = %1$s.session_id and order_ref = %1$s.order_ref"
-                .formatted(row);
+    private static String sameOrder(String row, String orderRef) {
+        return "account_id = %1$s.account_id and session_id = %1$s.session_id and order_ref = %2$s"
+                .formatted(row, orderRef);
     }
 
     private String rowsWhere() {
