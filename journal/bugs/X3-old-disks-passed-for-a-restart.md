@@ -20,7 +20,12 @@ Snapshots of whole disks do not look like copies. For those, the members now als
 
 A replica or a backup that comes within reach only after the election now closes the books. See [UL1](UL1-a-late-replica-was-not-heard.md).
 
+A cloud restores a snapshot as a new volume, whose serial number is no part of its bytes. So the mark of a directory also names the disks under it, and is a copy's if none of them is left (`Volumes`). It is an attribute of the mark, and not a file, so release 0.6.0 leaves none behind that is out of date.
+A hypervisor's generation ID would also show a snapshot that is put back in place, but Linux keeps its value from programs.
+
 ## Test
+
+`OriginalMarkTest.aWholeDiskIsACopyIfNoneOfItsVolumesIsLeft`. On real processes, a venue that was started on a copy of its image kept its books closed. That was a loop device, and no cloud's volume was tried.
 
 `SilentRelayTest.copiesWaitForAnOperatorIfItMayHaveForgottenToo`, `copiesGoOnByThemselvesIfItHasForgottenNothing`, and `evidence.pml` with `-DNO_DOUBT`. On real processes the scene above now waits, and goes on after `override`.
 
@@ -28,9 +33,9 @@ A replica or a backup that comes within reach only after the election now closes
 
 ## Cost
 
-Copying two whole machines of a stopped venue now needs an `override`.
+Copying two whole machines of a stopped venue now needs an `override`, and so does moving both to new volumes.
 
 ## What no fix can reach
 
-If two machines go back to snapshots, the third was down, and nobody else within reach has seen more, every byte is what it would be after a power cut at that moment. No rule can open the venue in one case and not in the other, as the model shows with `-DSNAPSHOTS` and `-DALWAYS_ASK`.
+If two machines go back to snapshots on the same volumes, the third was down, and nobody else within reach has seen more, every byte is what it would be after a power cut at that moment. No rule can open the venue in one case and not in the other, as the model shows with `-DSNAPSHOTS` and `-DALWAYS_ASK`.
 A client that names its timeline is told of the loss. For the others, the runbook has the operator mark the directories as copies. `DamagedLogTest.soIsAReturnOfEveryHolderToASnapshot` is expected to fail.

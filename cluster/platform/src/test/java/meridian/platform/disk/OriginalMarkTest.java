@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OriginalMarkTest {
     @TempDir
@@ -29,6 +31,33 @@ class OriginalMarkTest {
         mark.renew();
         assertThat(mark.isCopy()).isFalse();
         assertThat(directory.toFile().list()).containsExactlyInAnyOrder("original", "original.time");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, b, true", "a b, c d, true", "a, a, false", "a b, b c, false", "a, '', false", "'', b, false"})
+    void aWholeDiskIsACopyIfNoneOfItsVolumesIsLeft(String before, String after, boolean isCopy, @TempDir Path sys)
+            throws IOException {
+        new OriginalMark(directory, arrayOf(before, sys.resolve("before"))).renew();
+
+        OriginalMark mark = new OriginalMark(directory, arrayOf(after, sys.resolve("after")));
+
+        assertThat(mark.isCopy()).isEqualTo(isCopy);
+        mark.renew();
+        assertThat(mark.isCopy()).isFalse();
+    }
+
+    /** As Linux shows an array of one partition of each of those disks. */
+    private Volumes arrayOf(String serials, Path sys) throws IOException {
+        Path members = Files.createDirectories(
+                sys.resolve(Volumes.numbersOf(directory)).resolve("slaves"));
+        for (String serial : serials.split(" ", -1)) {
+            Path partition =
+                    Files.createDirectories(sys.resolve("disk-" + serial).resolve("part"));
+            Files.writeString(partition.resolve("partition"), "1");
+            Files.writeString(partition.resolveSibling("wwid"), serial + "\n");
+            Files.createSymbolicLink(members.resolve("of-" + serial), partition);
+        }
+        return new Volumes(sys);
     }
 
     @Test
