@@ -16,11 +16,11 @@ Once a test had shown the step, the front end judged OrigSendingTime by the cloc
 
 A resent message from before the answer that showed a step is taken to be older by that step.
 
-The other two steps stay unseen. One of under 0.25 s fits into the half second that an order's lifetime leaves of the promised two, unless the engine gives only whole seconds. A step forward in the instant in which a link slows by as much sends the same bytes at the same times as an idle engine ([journal 891](../891-an-engines-clock-by-round-trips.md)), so no test can be written that a sound engine would not fail.
+The other two steps stay unseen. One of under 0.25 s fits into the half second that an order's lifetime leaves of the promised two, unless the engine gives only whole seconds. A step forward in the instant in which a link slows by as much sends the same bytes at the same times as an idle engine ([journal 891](../891-an-engines-clock-by-round-trips.md)), so no rule can refuse it and serve that engine.
 
 ## Test
 
-`EngineClockTest.aClockThatIsSetBackBetweenAGarbledOrderAndItsResendMakesItNoYounger`.
+`EngineClockTest.aClockThatIsSetBackBetweenAGarbledOrderAndItsResendMakesItNoYounger`. `aStepForwardAsTheLinkSlowsByAsMuchMakesAnOrderNoYounger` is expected to fail.
 
 ## Cost
 

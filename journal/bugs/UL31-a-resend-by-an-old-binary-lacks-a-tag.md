@@ -1,6 +1,6 @@
 # UL31: After a rollback to 0.5.0, a resent FIX report lacks tag 378
 
-Status: open.
+Status: gone with release 0.7.0, by reading.
 
 Found by: a review of what the manual and the journal admitted.
 
@@ -14,8 +14,4 @@ A report is made again for each resend, and the old binary does not know that ta
 
 ## Fix
 
-There is none yet, and none was tried.
-
-## Test
-
-There is none yet.
+None was needed in this release, whose way back leads to 0.6.0. That writes each report with the same code, so with the same tags. A venue that goes on back to 0.5.0 still has the bug.

@@ -14,12 +14,16 @@ The state after the loss is exactly what it was before the revocation, so nothin
 
 ## Fix
 
-There is none yet, and none was tried. Refusing every trader until access is confirmed would mend the first part, but promise 187 has the books take cancels meanwhile. The second part needs the confirmation to come from outside the lost state, such as an operator's key at an admin port, which is a new record of the core.
+There is none yet, and none has been built. These were weighed:
+
+| Option | Verdict |
+|---|---|
+| Refuse every trader until access is confirmed | It mends the first part, and breaks promise 187, by which traders can cancel meanwhile. No rule can keep both, since a revoked key and a good one have the same state |
+| Let `ConfirmAccess` pass a front end only after a call at its admin port | The old administrator could still open a session of his own, and wait for the true one to confirm. It would also stop every program that confirms through the library |
+| Admit no operator's login meanwhile without such a call | That closes the second part. It locks the back office out while staff repeat their revocations through it, so each kind of client needs a way to be vouched for. It is the one to build |
+
+With two sites a promotion now loses no record by default, so it takes a restore, an override or an accepted loss.
 
 ## Test
 
-None.
-
-## Cost
-
-None.
+`HoldsTest.butNotByAKeyThatWasRevokedInTheLostRecords` is expected to fail. The second part has none.

@@ -1,6 +1,6 @@
 # UQ6: A front end of 0.5.0 repeats fills unmarked
 
-Status: open.
+Status: gone with release 0.7.0, which cannot run beside 0.5.0.
 
 Found by: a tester, on release 0.6.0.
 
@@ -14,8 +14,6 @@ The core moves a session's origin back at a reset as soon as version 6 is active
 
 ## Fix
 
-There is none yet, and none was tried.
+None was needed in this release, whose nodes refuse a link with one of 0.5.0, since that is two versions away. Such a front end never becomes ready, which the reproduction showed. One of 0.6.0 marks repeats as this one does.
 
-## Test
-
-There is none yet.
+A venue that mixes 0.6.0 and 0.5.0 still has the bug.

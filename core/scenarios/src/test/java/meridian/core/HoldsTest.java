@@ -23,6 +23,7 @@ import meridian.protocol.sbe.TimelineStartedEncoder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nothing trades while a new timeline leaves it in doubt which orders are good, or who may place them. */
 class HoldsTest {
@@ -41,6 +42,19 @@ class HoldsTest {
         bob.isRefused(RejectReason.InstrumentNotOpen);
         alice.cancels(1);
         alice.hears("cancelled #1: 5 Requested");
+    }
+
+    /** The revocation was among the lost records, so this core has never seen it. */
+    @Test
+    @ExpectedToFail("UL46: the key has the state of one that was never revoked, which must be able to cancel")
+    void butNotByAKeyThatWasRevokedInTheLostRecords() {
+        Trader key = exchange.session(alice.account(), SPOT, session -> session.keyNonce(1));
+        key.buys(5).at(99);
+        send.startTimeline(7, TimelineCause.Restored);
+
+        key.cancels(1);
+
+        assertThat(alice.openOrders()).isOne();
     }
 
     @Test

@@ -14,6 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All times are true ones, in milliseconds since the engine sent its Logon. */
 class EngineClockTest {
@@ -81,6 +82,18 @@ class EngineClockTest {
         assertThat(age).isBetween(5_020L, 5_120L);
         msgSeqNum = 6;
         assertThat(ageOf(Fix.NEW_ORDER_SINGLE, 6_030, body -> {})).isLessThan(100);
+    }
+
+    @Test
+    @ExpectedToFail("UL23: it sends the same bytes at the same times as an engine that was idle")
+    void aStepForwardAsTheLinkSlowsByAsMuchMakesAnOrderNoYounger() {
+        clock = new EngineClock(EPOCH_MILLI, 0, () -> 0);
+        ageOf(Fix.HEARTBEAT, 10, body -> {});
+
+        aheadMillis = 4_000;
+        delayMillis = 4_000;
+
+        assertThat(ageOf(Fix.NEW_ORDER_SINGLE, 1_000, body -> {})).isGreaterThanOrEqualTo(4_000);
     }
 
     @Test

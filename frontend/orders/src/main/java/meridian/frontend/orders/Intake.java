@@ -134,8 +134,11 @@ final class Intake {
     }
 
     /** Returns the request itself, or a copy at offset 0 that has been given a deadline. */
-    DirectBuffer withDeadline(DirectBuffer request, int offset, int length) {
-        boolean mayHaveWaited = nowNanos - wokeNanos < AFTER_STALL_NANOS;
+    DirectBuffer withDeadline(DirectBuffer request, int offset, int length, StalledInput input) {
+        if (!Envelope.lacksDeadline(request, offset, length)) {
+            return request;
+        }
+        boolean mayHaveWaited = input.mayHaveWaited(length, nowNanos, nowNanos - wokeNanos < AFTER_STALL_NANOS);
         return withDeadline(request, offset, length, mayHaveWaited ? stalledVenueNanos : venueNanos());
     }
 

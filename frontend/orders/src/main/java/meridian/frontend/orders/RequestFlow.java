@@ -35,6 +35,7 @@ final class RequestFlow {
     private final int sessionId;
     private final int epoch;
     private final FirstSent firstSent;
+    private final StalledInput stalled = new StalledInput();
 
     /** None until a request has had to wait. */
     private Backlog backlog;
@@ -95,7 +96,7 @@ final class RequestFlow {
     }
 
     void onRequest(DirectBuffer received, int receivedOffset, int length) {
-        DirectBuffer request = intake.withDeadline(received, receivedOffset, length);
+        DirectBuffer request = intake.withDeadline(received, receivedOffset, length, stalled);
         int offset = request == received ? receivedOffset : 0;
         if (waiting == 0 && mayGoAtOnce(request, offset, length)) {
             intake.request(sessionId, epoch, request, offset, length);

@@ -63,6 +63,25 @@ class ResentOrdersTest {
         expectLate(first.last());
     }
 
+    /** The later ones stand for what the first reads have left in the socket. */
+    @Test
+    void howeverManyReadsItTakesToReachIt() {
+        venue.frontEnd(1).frozen = true;
+        venue.runMillis(2_500);
+        venue.frontEnd(1).wakeBeforeReading();
+        long id = 1;
+        for (int read = 0; read < 4; read++) {
+            for (int order = 0; order < 100; order++) {
+                first.request(Messages.order(id++));
+            }
+            venue.runMillis(80);
+        }
+        expectLate(first.last());
+
+        venue.runMillis(1_000);
+        assertThat(outcome(first, Messages.order(id))).isInstanceOf(Response.OrderAccepted.class);
+    }
+
     @Test
     void aRestartedProgramThatAsksForNoOldResponseTradesAtOnce() {
         first.reset.run();
