@@ -145,8 +145,7 @@ final class Run {
                 Faults faults = new Faults(workload, testbed, monitor, operator, options.faults, progress)) {
             progress.accept("opening the market");
             new Opening(workload, passwords, operator).open();
-            try (IndexFeed index = new IndexFeed(
-                            workload, connect(Market.PRICE_FEED_SESSION, passwords.of(Market.PRICE_FEED_SESSION)));
+            try (IndexFeed index = new IndexFeed(workload, id -> connect(id, passwords.of(id)));
                     Custodian custodian = new Custodian(
                             workload,
                             configOf(Market.CUSTODY_SESSION, passwords.of(Market.CUSTODY_SESSION)),
@@ -184,7 +183,8 @@ final class Run {
                         .map(outcome -> (outcome.beganNanos() - startNanos) / 1_000_000)
                         .toList()));
                 sequence.copyThrough(testbed.head());
-                Set<Integer> unrecorded = new HashSet<>(Set.of(Market.OPERATOR_SESSION, Market.PRICE_FEED_SESSION));
+                Set<Integer> unrecorded = new HashSet<>(Market.priceFeeds(workload));
+                unrecorded.add(Market.OPERATOR_SESSION);
                 new OfflinePositions(workload).sessionIds().forEach(unrecorded::add);
                 unrecorded.add(Market.CUSTODY_SESSION); // Like them, it leaves before the drain.
                 unrecorded.addAll(split.sessionIds());

@@ -108,7 +108,7 @@ final class LoadWarmUp {
                     null);
             int feedId = Market.PRICE_FEED_SESSION;
             var feed = new SessionConfig(List.of(gateway), feedId, passwords.of(feedId)).over(() -> networkTo(venue));
-            IndexFeed index = new IndexFeed(WORKLOAD, OperatorClient.connect(feed, PATIENCE));
+            IndexFeed index = new IndexFeed(WORKLOAD, id -> OperatorClient.connect(feed, PATIENCE));
             try (index) {
                 return trade(new Traders(assignment, network, recorder), network);
             }

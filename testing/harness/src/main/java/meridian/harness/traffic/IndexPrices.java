@@ -1,5 +1,6 @@
 package meridian.harness.traffic;
 
+import java.util.List;
 import meridian.client.OperatorRequests;
 import meridian.harness.workload.Workload;
 
@@ -10,11 +11,11 @@ public final class IndexPrices {
 
     private final Market market;
     private final int instruments;
-    private final OperatorRequests feed;
+    private final List<? extends OperatorRequests> feeds;
     private int beat;
 
-    public IndexPrices(Workload workload, OperatorRequests feed) {
-        this.feed = feed;
+    public IndexPrices(Workload workload, List<? extends OperatorRequests> feeds) {
+        this.feeds = feeds;
         market = new Market(workload);
         instruments = workload.instruments();
     }
@@ -27,7 +28,9 @@ public final class IndexPrices {
 
     public void publishNext(double priceFactor) {
         for (int instrumentId = beat + 1; instrumentId <= instruments; instrumentId += BEATS_PER_ROUND) {
-            feed.indexPrice(instrumentId, market.mid(instrumentId, priceFactor));
+            for (OperatorRequests feed : feeds) {
+                feed.indexPrice(instrumentId, market.mid(instrumentId, priceFactor));
+            }
         }
         beat = (beat + 1) % BEATS_PER_ROUND;
     }

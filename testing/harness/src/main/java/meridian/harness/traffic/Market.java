@@ -1,6 +1,8 @@
 package meridian.harness.traffic;
 
+import java.util.List;
 import java.util.stream.IntStream;
+import meridian.harness.workload.Fault;
 import meridian.harness.workload.Workload;
 
 /** The venue that a workload implies: who trades what, at which prices and with how much money. */
@@ -21,6 +23,7 @@ public final class Market {
     static final int INITIAL_MARGIN_BPS = 500;
     static final int LEVERAGED_POSITION_LOTS = 100 * MEAN_ORDER_LOTS;
 
+    private static final List<Integer> THREE_PRICE_FEEDS = List.of(PRICE_FEED_SESSION, 98, 99);
     private static final int FIRST_CLEARING_SESSION = 3;
     private static final int FIRST_TRADER_SESSION = 101;
     /** Books share base assets, because every account needs a deposit of each. */
@@ -33,6 +36,11 @@ public final class Market {
 
     private final Workload workload;
     private final int[] perpetualIds;
+
+    /** A switch to cluster version 7 leaves a perpetual with a lone feed only closing orders, so a workload that has one has three. */
+    public static List<Integer> priceFeeds(Workload workload) {
+        return workload.has(Fault.Action.ACTIVATE_VERSION) ? THREE_PRICE_FEEDS : List.of(PRICE_FEED_SESSION);
+    }
 
     public Market(Workload workload) {
         this.workload = workload;

@@ -62,7 +62,7 @@ public final class Opening {
         }
         expect(operator.fundInsurance(INSURANCE_FUND, ++transfers));
         expect(operator.setCapacity(capacity(workload)));
-        openSession(Market.PRICE_FEED_SESSION, SessionKind.PriceFeed, 0, false);
+        Market.priceFeeds(workload).forEach(id -> openSession(id, SessionKind.PriceFeed, 0, false));
         for (int index = 0; index < Market.CLEARING_SESSIONS; index++) {
             openSession(Market.clearingSessionId(index), SessionKind.Clearing, 0, false);
         }
