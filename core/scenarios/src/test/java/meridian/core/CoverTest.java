@@ -18,6 +18,7 @@ import meridian.protocol.sbe.Side;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cover answers from bounds and estimates. Here each answer is held against a visit to every account. For a longer search: {@code -Dcover.seeds=N}. */
 class CoverTest {
@@ -102,16 +103,40 @@ class CoverTest {
                 .isFalse();
     }
 
-    @Test
-    void aRichShortIsBankruptOnceThePriceHasRisenFarEnough() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {130, 2_000})
+    void aRichShortIsBankruptOnceThePriceHasRisenFarEnough(int percentOfTheLast) throws Exception {
         Crowd venue = new Crowd(1);
         venue.trade(venue.open(1, 1_000_000_000_000L), venue.open(2, 100_000_000), 1, 100_000, PRICE);
-        for (long price = PRICE; price < 20 * PRICE; price += price / 3) {
+        for (long price = PRICE; price <= 20 * PRICE; price = price * percentOfTheLast / 100) {
             venue.send.index(1, price);
-            long exact = Cores.copy(venue.core).cover();
-            assertThat(coverOf(venue.core).isAtLeast(exact + 1)).isFalse();
+            venue.send.index(1, price); // A leap is believed the second time.
+            checkExactly(venue.core);
         }
         assertThat(venue.core.cover()).isNegative();
+    }
+
+    /** No tick comes to find them idle, so only the estimates of their profit say when they are due. */
+    @Test
+    void tradersWithOrdersAreBankruptAtTheirOwnPrices() throws Exception {
+        Crowd venue = new Crowd(1);
+        int maker = venue.open(1, 1_000_000_000_000L);
+        for (int account = 2; account <= 30; account++) {
+            int session = venue.open(account, 1_100_000 + 50_000 * account);
+            venue.order(session, 1, Side.Buy, 1, 1);
+            venue.trade(session, maker, 1, 100_000, PRICE + account % 2);
+        }
+        for (long price = PRICE; price > PRICE * 2 / 3; price--) {
+            venue.send.index(1, price);
+            checkExactly(venue.core);
+        }
+        assertThat(venue.core.cover()).isLessThan(-10_000_000);
+    }
+
+    private static void checkExactly(Core core) throws Exception {
+        long exact = Cores.copy(core).cover();
+        assertThat(coverOf(core).isAtLeast(exact)).isTrue();
+        assertThat(coverOf(core).isAtLeast(exact + 1)).isFalse();
     }
 
     private static Cover coverOf(Core core) throws ReflectiveOperationException {
