@@ -54,9 +54,12 @@ public final class Books {
     /** The best levels' prices and shown totals. It reads no order, since each would be a wait for memory (journal/1850). */
     public void forEachLevel(BookSide side, int most, LongLongConsumer visitor) {
         int next = side.bestLevel();
-        for (int seen = 0; next != NONE && seen < most; seen++, next = levelBehind(side, next)) {
-            long quantity = level.moveTo(next).quantity();
-            visitor.accept(side.price(levels.rung(next)), quantity);
+        if (next != NONE) {
+            levels.checkUnlessTrusting(Levels.page(next));
+        }
+        for (int seen = 0; next != NONE && seen < most; seen++) {
+            visitor.accept(side.price(levels.rung(next)), Level.peekQuantity(levels, next));
+            next = side.hasLeftTheGrid() ? levelBehind(side, next) : levels.behindChecked(next);
         }
     }
 

@@ -95,6 +95,12 @@ final class Levels extends KeyedTable {
         return next;
     }
 
+    /** The same, for a level whose page has just been checked. */
+    int behindChecked(int level) {
+        int next = peekOnward(level);
+        return next == NONE || hasPrice(next) != 0 ? next : behind(next);
+    }
+
     /**
      * Unchecked, and takes any number at all. It gives the page's next occupied level, or else the place before the first price of the
      * next page, from which it can go on.
