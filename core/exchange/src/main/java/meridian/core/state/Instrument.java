@@ -243,6 +243,10 @@ public final class Instrument extends Terms {
         return hasQuorum(nowNanos) && tooFewFeeds == 0;
     }
 
+    public boolean hasTooFewFeeds() {
+        return tooFewFeeds != 0;
+    }
+
     public void setTooFewFeeds(boolean tooFew) {
         set(Instruments.TOO_FEW_FEEDS, tooFew);
         refresh();
@@ -270,6 +274,12 @@ public final class Instrument extends Terms {
     public boolean allowsLiquidating(long size, long nowNanos) {
         boolean reprieved = suspect != 0 && Long.signum(suspectPrice() - indexPrice()) == Long.signum(size);
         return size != 0 && isOpen() && !reprieved && hasLiveIndex(nowNanos);
+    }
+
+    /** What a position is worth at the mark, less the funding that it owes, and before its cost. */
+    public long worth(long size, long paidFundingIndex) {
+        long rise = fundingIndex() - paidFundingIndex;
+        return down(referencePrice(), size) - (rise == 0 ? 0 : fundingOwed(size, rise));
     }
 
     /** In millionths of a price unit. */
