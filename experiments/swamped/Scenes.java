@@ -62,10 +62,19 @@ final class Scenes {
         venue.replicas().forEach(replica -> replica.lagNanos = faults.contains("lag") ? 200_000_000 : 0);
         venue.frontEnds().forEach(frontEnd -> frontEnd.downlink.delayMillis = faults.contains("link") ? 200 : 0);
         crowd.order = faults.contains("closes") ? Messages.close(0) : crowd.order;
-        setCapacity(scene[0] / (faults.contains("cold") ? 4 : 1));
+        venue.sequence.leaderFallsSilent = faults.contains("silent");
+        setCapacity(faults.contains("spare") ? 0 : scene[0] / (faults.contains("cold") ? 4 : 1));
         trade(scene[2], scene[3]);
         setCapacity(scene[0]);
         venue.quorum = true;
+        if (faults.contains("half")) {
+            setCapacity(scene[0] / 2);
+        }
+        if (faults.contains("replays")) {
+            venue.replicas().forEach(replica -> replica.replaysWait = true);
+            trade(scene[2], 1_100);
+            venue.replicas().forEach(replica -> replica.replaysWait = false);
+        }
         trade(faults.contains("burst") ? scene[1] : scene[2], 3_500);
         return report();
     }

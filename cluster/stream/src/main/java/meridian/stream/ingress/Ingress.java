@@ -49,6 +49,9 @@ public interface Ingress extends AutoCloseable {
     /** Whether a leader with a quorum has been heard from lately. */
     boolean available();
 
+    /** That of the newest leader. Most elections are over before they show in {@link #available}. */
+    long leaderTerm();
+
     /** Whether it has given up a leader that committed nothing in time, and has had nothing committed since. */
     default boolean isStalled() {
         return false;

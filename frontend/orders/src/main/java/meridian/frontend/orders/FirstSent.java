@@ -14,14 +14,21 @@ final class FirstSent {
     private static final long RESENDING_NANOS = MILLISECONDS.toNanos(500);
     private static final long USUAL_MOVE_NANOS = MILLISECONDS.toNanos(1_000);
 
-    private final long loginNanos;
+    /** A client resends only once it has been sent all that it missed, which for a market maker can take longer than the resending. */
+    private long caughtUpNanos;
+
     private long lastNanos;
     private long firstPassedDeadline = Long.MAX_VALUE;
     private long resentSpanNanos;
 
     FirstSent(long loginNanos) {
-        this.loginNanos = loginNanos;
+        caughtUpNanos = loginNanos;
         lastNanos = loginNanos - USUAL_MOVE_NANOS;
+    }
+
+    /** Only before the connection's first request. */
+    void onStillCatchingUp(long nowNanos) {
+        caughtUpNanos = nowNanos;
     }
 
     /** A backlog that is resent comes all at once, and only its deadlines show for how long it was gathering. */
@@ -31,7 +38,7 @@ final class FirstSent {
 
     /** A client chooses its deadlines, but no lie makes an order older than a lifetime. */
     long of(DirectBuffer request, int offset, int length, long readNanos, long venueNanos) {
-        if (readNanos - loginNanos >= RESENDING_NANOS) {
+        if (readNanos - caughtUpNanos >= RESENDING_NANOS) {
             resentSpanNanos = 0;
             return readNanos;
         }

@@ -180,7 +180,7 @@ final class FrontDesk implements Duty, ReplicaPair.Listener {
         intake.admission()
                 .window()
                 .onReplicas(replicas.position(), replicas.queuedNanos(), replicas.roundTripNanos(nowNanos));
-        intake.admission().window().setHasLeader(intake.hearsLeader());
+        intake.admission().window().onLeader(intake.hearsLeader(), intake.leaderTerm());
         intake.admission().onLogins(sessions.logins().sequenced().sessions());
         health.review(nowNanos);
         if (!health.works()) {

@@ -284,6 +284,10 @@ final class Intake {
         return ingress.available();
     }
 
+    long leaderTerm() {
+        return ingress.leaderTerm();
+    }
+
     /** Whether what goes in is being sequenced, however long its outcome then takes. */
     boolean flowing(long atNanos) {
         return atNanos - movedNanos < STUCK_NANOS && hearsLeader();

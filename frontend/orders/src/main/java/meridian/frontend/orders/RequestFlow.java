@@ -82,6 +82,10 @@ final class RequestFlow {
         countWaste(Math.max(0, standing.waste() - Waste.UNITS_PER_PERIOD));
     }
 
+    void onStillCatchingUp(long nowNanos) {
+        firstSent.onStillCatchingUp(nowNanos);
+    }
+
     boolean isOnProbation() {
         return onProbation;
     }

@@ -95,7 +95,10 @@ final class ResponseCursor implements Replay.Reader {
             boolean urgent = next >= urgentFrom && next <= urgentThrough;
             // A busy session will have been sent many more by the time that a replica is asked.
             long wanted = longestReplay > Replays.LONG && !urgent ? longestReplay : newest + 1 - next;
-            sessions.replays().request(sessionId, next, wanted, longestReplay, urgent, this);
+            // A session that has moved trades again only when it has all that it missed.
+            boolean fitsOne = !connection.accepted() && wanted <= Replays.LONGEST;
+            sessions.replays()
+                    .request(sessionId, next, wanted, fitsOne ? Replays.LONGEST : longestReplay, urgent, this);
         }
     }
 

@@ -8,6 +8,7 @@ final class Trip {
     private long answeredBefore;
     private long receivedBefore;
     private long longestBreakNanos;
+    private long queuedInBreakNanos;
     private long leastQueuedNanos;
     private boolean lostLeader;
 
@@ -17,7 +18,7 @@ final class Trip {
         receivedBefore = received;
         sentBefore = sent;
         answeredBefore = answered;
-        longestBreakNanos = 0;
+        longestBreakNanos = queuedInBreakNanos = 0;
         leastQueuedNanos = Long.MAX_VALUE;
         lostLeader = false;
     }
@@ -26,10 +27,13 @@ final class Trip {
      * @param breakNanos for how long the venue's output has stood still
      * @param queuedNanos the replicas' last word
      */
-    void observe(long breakNanos, long queuedNanos, boolean hasLeader) {
-        longestBreakNanos = Math.max(longestBreakNanos, breakNanos);
+    void observe(long breakNanos, long queuedNanos, boolean hasSameLeader) {
+        if (breakNanos > longestBreakNanos) {
+            longestBreakNanos = breakNanos;
+            queuedInBreakNanos = queuedNanos;
+        }
         leastQueuedNanos = Math.min(leastQueuedNanos, queuedNanos);
-        lostLeader |= !hasLeader;
+        lostLeader |= !hasSameLeader;
     }
 
     boolean hasRequests() {
@@ -56,6 +60,11 @@ final class Trip {
 
     long longestBreakNanos() {
         return longestBreakNanos;
+    }
+
+    /** The part of that for which the replicas had no records. For the rest they were only slow, as when a spare witness catches up. */
+    long breakBeforeReplicasNanos() {
+        return Math.max(0, longestBreakNanos - queuedInBreakNanos);
     }
 
     /** The replicas' queue that stood for the whole trip. */

@@ -71,7 +71,8 @@ final class Window {
     private long advancedNanos;
     private long queuedNanos;
     private long pingNanos;
-    private boolean hasLeader;
+    private boolean hasSameLeader;
+    private long leaderTerm;
 
     private long polledNanos;
     private long longCycleNanos;
@@ -147,8 +148,9 @@ final class Window {
         pingNanos = lastPingNanos;
     }
 
-    void setHasLeader(boolean has) {
-        hasLeader = has;
+    void onLeader(boolean isHeard, long term) {
+        hasSameLeader = isHeard && term == leaderTerm;
+        leaderTerm = term;
     }
 
     void setSpansSites(boolean spans) {
@@ -174,7 +176,7 @@ final class Window {
         pauseNanos =
                 Math.max(Math.min(breakNanos, LONGEST_PING_NANOS), pauseNanos - (nowNanos - polledNanos) / PAUSE_FADES);
         noteCycle(nowNanos);
-        trip.observe(breakNanos, queuedNanos, hasLeader);
+        trip.observe(breakNanos, queuedNanos, hasSameLeader);
         distance.duringTrip(trip, wasFull);
         stalled |= breakNanos > QUEUE_NANOS && !wasFull;
 

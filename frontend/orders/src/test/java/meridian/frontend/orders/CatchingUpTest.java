@@ -47,6 +47,21 @@ class CatchingUpTest {
         assertThat(busy.session.unanswered()).isLessThan(100);
     }
 
+    /** The login takes two round trips of 100 ms. Replays that began small and doubled would take three more. */
+    @Test
+    void aSessionThatHasMissedThousandsGetsThemInOneRoundTrip() {
+        venue.setSocketBytes(1 << 20);
+        BareClient first = BareClient.loggedIn(venue, 1, ALICE, 0);
+        first.orders(1, 5_000);
+        venue.runMillis(1_000);
+        venue.frontEnd(2).downlink.delayMillis = 100;
+
+        BareClient resuming = BareClient.loggedIn(venue, 2, ALICE, 1);
+        venue.runMillis(450);
+
+        assertThat(resuming.responses).hasSizeGreaterThan(5_000);
+    }
+
     /** It is sent 1,500 responses in each round trip. */
     @Test
     void aBusySessionThatOnceStopsReadingCatchesUp() {

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Desks tell a queue from a longer way, in an overload too. The venue carries 20 requests a millisecond. */
 @Tag("slow")
@@ -28,6 +29,29 @@ class DistanceTest {
             assertThat(frontEnd.gauge("replicas_queue_ms")).isBetween(25L, 200L);
             assertThat(frontEnd.gauge("distance_ms")).isLessThan(75);
         });
+    }
+
+    /** Either would otherwise pass for a long way, and the desks would put their whole backlog ahead of a lost zone's logins. */
+    @ParameterizedTest
+    @ValueSource(strings = {"an election of a successor to a silent leader", "a spare witness that catches up"})
+    void aBreakWithAnotherCauseLetsNoBacklogIn(String cause) {
+        boolean elects = cause.contains("election");
+        venue.replicas().forEach(replica -> replica.recordsPerCycle = 20);
+        crowd.trade(30, 1_500);
+
+        venue.sequence.leaderFallsSilent = true;
+        venue.quorum = !elects;
+        venue.replicas().forEach(replica -> replica.recordsPerCycle = elects ? 20 : 0);
+        crowd.trade(30, 400);
+        venue.quorum = true;
+        venue.replicas().forEach(replica -> replica.recordsPerCycle = 20);
+
+        for (int millis = 0; millis < 1_000; millis++) {
+            crowd.trade(30, 1);
+            assertThat(venue.sequence.entries.size() - venue.replicas().get(0).certified())
+                    .as("records ahead of a login, of which 20 go in a millisecond")
+                    .isLessThan(4_000);
+        }
     }
 
     /** Beyond 275 ms it is the clients' own windows that leave the venue idle. */

@@ -1,10 +1,12 @@
 package meridian.frontend.orders;
 
+import static meridian.frontend.orders.SteppedVenue.ALICE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.RejectReason;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -98,6 +100,32 @@ class LostZoneTest {
         SteppedVenue venue = SteppedVenue.inZones("a", "a", "b", "b", "c", "c");
 
         assertThat(loseAZoneInAnOverload(venue, 30, 200).worstWaitMillis()).isLessThan(2_000);
+    }
+
+    /** As a market maker's is, which has missed thousands of fills. */
+    @Test
+    void whatIsResentAfterASlowReplayIsStillKnownToBeOld() {
+        SteppedVenue venue = new SteppedVenue();
+        Crowd crowd = new Crowd(venue, 600);
+        LibraryClient alice = new LibraryClient(venue, ALICE);
+        venue.sequence.recordsPerMilli = 20;
+        crowd.trade(30, 1_500);
+        SteppedFrontEnd lost = alice.frontEnd();
+        lost.downlink.delayMillis = 10_000;
+        alice.order();
+        crowd.trade(30, 200);
+        lost.frozen = true;
+        IntStream.range(0, 500).forEach(order -> alice.order());
+
+        while (venue.count(RecordKind.LOGIN, ALICE) < 2) {
+            crowd.trade(30, 1);
+        }
+        venue.replicas().forEach(replica -> replica.replaysWait = true);
+        crowd.trade(30, 600);
+        venue.replicas().forEach(replica -> replica.replaysWait = false);
+        crowd.trade(30, 300);
+
+        assertThat(alice.session.unanswered()).isZero();
     }
 
     private static Crowd loseAZoneInAnOverload(SteppedVenue venue, int requestsPerMilli, int delayMillis) {

@@ -28,6 +28,9 @@ final class PlainSequence {
     /** If not 0, all that is offered waits in one queue, of which so much is committed each millisecond. */
     int recordsPerMilli;
 
+    /** For elections of under a second, after which a real submitter would first count a silent leader as lost. */
+    boolean leaderFallsSilent;
+
     private final Queue<Runnable> uncommitted = new ArrayDeque<>();
     private final Clock clock;
     private final Map<Integer, Writer> writers = new HashMap<>();
@@ -71,6 +74,8 @@ final class PlainSequence {
         private final BooleanSupplier connected;
         private final Queue<Runnable> pending = new ArrayDeque<>();
         private int queued;
+        private boolean wasConnected;
+        private long term;
 
         Entrance(int nodeId, BooleanSupplier connected) {
             this.nodeId = nodeId;
@@ -111,7 +116,10 @@ final class PlainSequence {
 
         @Override
         public int poll(long nowNanos) {
-            for (int left = mostPerPoll; left > 0 && available() && !pending.isEmpty(); left--) {
+            boolean isConnected = connected.getAsBoolean();
+            term += isConnected && !wasConnected ? 1 : 0;
+            wasConnected = isConnected;
+            for (int left = mostPerPoll; left > 0 && isConnected && !pending.isEmpty(); left--) {
                 if (recordsPerMilli == 0) {
                     pending.remove().run();
                 } else {
@@ -133,7 +141,12 @@ final class PlainSequence {
 
         @Override
         public boolean available() {
-            return connected.getAsBoolean();
+            return leaderFallsSilent || connected.getAsBoolean();
+        }
+
+        @Override
+        public long leaderTerm() {
+            return term;
         }
 
         @Override
