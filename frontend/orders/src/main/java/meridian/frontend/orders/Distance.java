@@ -46,8 +46,7 @@ final class Distance {
     void afterTrip(Trip trip, long nowNanos, long pingNanos, boolean crowded, boolean mayDrift) {
         long tripNanos = trip.nanos(nowNanos);
         // A request waits for the fsync that has begun, and then for its own.
-        long breakNanos = crowded ? trip.breakBeforeReplicasNanos() : trip.longestBreakNanos();
-        long shownNanos = breakNanos > SHORTEST_BREAK_NANOS ? 2 * breakNanos : 0;
+        long shownNanos = trip.longestBreakNanos() > SHORTEST_BREAK_NANOS ? 2 * trip.longestBreakNanos() : 0;
         if (crowded && trip.lostLeader()) {
             shownNanos = Math.min(shownNanos, pingNanos); // The election explains the rest.
         }

@@ -8,7 +8,6 @@ final class Trip {
     private long answeredBefore;
     private long receivedBefore;
     private long longestBreakNanos;
-    private long queuedInBreakNanos;
     private long leastQueuedNanos;
     private boolean lostLeader;
 
@@ -18,7 +17,7 @@ final class Trip {
         receivedBefore = received;
         sentBefore = sent;
         answeredBefore = answered;
-        longestBreakNanos = queuedInBreakNanos = 0;
+        longestBreakNanos = 0;
         leastQueuedNanos = Long.MAX_VALUE;
         lostLeader = false;
     }
@@ -28,10 +27,7 @@ final class Trip {
      * @param queuedNanos the replicas' last word
      */
     void observe(long breakNanos, long queuedNanos, boolean hasSameLeader) {
-        if (breakNanos > longestBreakNanos) {
-            longestBreakNanos = breakNanos;
-            queuedInBreakNanos = queuedNanos;
-        }
+        longestBreakNanos = Math.max(longestBreakNanos, breakNanos);
         leastQueuedNanos = Math.min(leastQueuedNanos, queuedNanos);
         lostLeader |= !hasSameLeader;
     }
@@ -60,11 +56,6 @@ final class Trip {
 
     long longestBreakNanos() {
         return longestBreakNanos;
-    }
-
-    /** The part of that for which the replicas had no records. For the rest they were only slow, as when a spare witness catches up. */
-    long breakBeforeReplicasNanos() {
-        return Math.max(0, longestBreakNanos - queuedInBreakNanos);
     }
 
     /** The replicas' queue that stood for the whole trip. */

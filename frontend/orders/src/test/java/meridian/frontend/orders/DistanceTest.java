@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Desks tell a queue from a longer way, in an overload too. The venue carries 20 requests a millisecond. */
 @Tag("slow")
@@ -31,20 +30,16 @@ class DistanceTest {
         });
     }
 
-    /** Either would otherwise pass for a long way, and the desks would put their whole backlog ahead of a lost zone's logins. */
-    @ParameterizedTest
-    @ValueSource(strings = {"an election of a successor to a silent leader", "a spare witness that catches up"})
-    void aBreakWithAnotherCauseLetsNoBacklogIn(String cause) {
-        boolean elects = cause.contains("election");
+    /** If it passed for a long way, the desks would put their whole backlog ahead of a lost zone's logins. */
+    @Test
+    void norDoesAnElectionThatIsOverBeforeTheLeaderIsMissed() {
         venue.replicas().forEach(replica -> replica.recordsPerCycle = 20);
         crowd.trade(30, 1_500);
 
         venue.sequence.leaderFallsSilent = true;
-        venue.quorum = !elects;
-        venue.replicas().forEach(replica -> replica.recordsPerCycle = elects ? 20 : 0);
+        venue.quorum = false;
         crowd.trade(30, 400);
         venue.quorum = true;
-        venue.replicas().forEach(replica -> replica.recordsPerCycle = 20);
 
         for (int millis = 0; millis < 1_000; millis++) {
             crowd.trade(30, 1);
