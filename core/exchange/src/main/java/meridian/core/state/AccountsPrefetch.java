@@ -41,6 +41,13 @@ final class AccountsPrefetch {
         }
     }
 
+    /** For an account in hand that is about to be given a fill. These misses then overlap with the search for its position. */
+    void touch(Account account) {
+        sessions.touch(account.firstSession());
+        accounts.renewals.touchWord(Accounts.RENEWAL_WORDS * account.id());
+        balances.touch(balances.marginRows.getInt(account.id()));
+    }
+
     void findBuckets() {
         for (int index = 0; index < ids.size; index++) {
             holdings.wantFirst(Account.peekHoldingsBlock(accounts, ids.values[index]), MOST_BUCKETS);

@@ -52,9 +52,10 @@ final class HoldingsPrefetch {
         want(keysBySide[side], row);
     }
 
-    /** What a spot order on this side is exchanged for. */
-    void expectReceived(int account, int side) {
+    /** What a fill on this side changes besides: the account's estimate of profit, or what a spot order is exchanged for. */
+    void expectFill(int account, int side) {
         long key = keysBySide[side ^ 1];
+        accounts.renewals.wantWordIf(Buckets.kind(key), Accounts.RENEWAL_WORDS * account);
         expect(account, key, 1 - Buckets.kind(key));
     }
 

@@ -5,6 +5,9 @@ import meridian.protocol.sbe.LiquidateDecoder;
 
 /** The part of a {@link Prefetch} that goes from proposals to the accounts and the sweeps of those that will act. */
 final class LiquidationsPrefetch {
+    /** A liquidation that finds orders on the book mostly closes one such part of the position. */
+    private static final int LIKELY_PARTS = 3;
+
     private final Accounts accounts;
     private final Instruments instruments;
     private final HoldingsPrefetch holdings;
@@ -71,6 +74,7 @@ final class LiquidationsPrefetch {
                 valued.want(counterparties[index]);
                 valued.expect(ids[index]);
                 valued.expect(counterparties[index]);
+                instruments.wantWord(books.values[index] * Instruments.WIDTH + Instruments.BAND_BPS.word());
                 ids[books.size] = ids[index];
                 books.add(books.values[index]);
             }
@@ -85,7 +89,7 @@ final class LiquidationsPrefetch {
             if (makers != null && size != 0) {
                 long mark = makers.instrument.referencePrice();
                 long mostRoom = mark * (2 * makers.instrument.maintenanceMarginBps() / 5) / Arithmetic.BPS;
-                sweeps.expect(makers, mark - makers.signed(mostRoom), Math.abs(size));
+                sweeps.expect(makers, mark - makers.signed(mostRoom), Math.abs(size) / LIKELY_PARTS + 1);
             }
         }
         books.clear();

@@ -25,6 +25,7 @@ public final class Prefetch {
     /** The most resting orders that are fetched, for each request on average. */
     private static final int ORDERS = 3;
 
+    private static final int ORDERS_OF_A_PROPOSAL = 15;
     private static final int MOST_ORDERS = 1_000;
     private static final int FIRST_STEPS = 8;
 
@@ -36,6 +37,7 @@ public final class Prefetch {
     private final Orders orders;
     private final Sessions sessions;
     private final Levels levels;
+    private final SweepQuotas sweepQuotas;
     private final WantedLines wanted;
     private final OwnersPrefetch owners;
     private final OwnersPrefetch rings;
@@ -79,6 +81,7 @@ public final class Prefetch {
         orders = state.orders;
         sessions = state.sessions;
         levels = state.levels;
+        sweepQuotas = state.sweepQuotas;
         wanted = state.store.wanted;
         owners = new OwnersPrefetch(state, MOST_ORDERS);
         rings = new OwnersPrefetch(state, REQUESTS + MOST_ORDERS);
@@ -160,7 +163,7 @@ public final class Prefetch {
         nonces.findOldest();
         wanted.fetch();
         if (owners.size() > 1 || liquidations.size() > 0) {
-            mostMet = Math.min(MOST_ORDERS, ORDERS * (owners.size() + liquidations.size()));
+            mostMet = Math.min(MOST_ORDERS, ORDERS * owners.size() + ORDERS_OF_A_PROPOSAL * liquidations.size());
             owners.findAccounts();
             liquidations.findAccounts();
             nonces.step();
@@ -249,6 +252,10 @@ public final class Prefetch {
         wanted.fetch();
     }
 
+    public void beforeDeleveraging(Account counterparty) {
+        valued.touch(counterparty);
+    }
+
     void beforeCancelling(Numbers rows) {
         orders.touch(rows);
         for (int index = 0; index < rows.size; index++) {
@@ -295,7 +302,8 @@ public final class Prefetch {
                 int number = HoldingsPrefetch.side(books.values[index], sells[place]);
                 holdings.expectHeld(owners.account(place), side);
                 if (listArrival(side, prices[place], quantities[place], resting)) {
-                    holdings.expectReceived(owners.account(place), number);
+                    holdings.expectFill(owners.account(place), number);
+                    sweepQuotas.want(owners.account(place));
                     if (tags.taken() > 0) {
                         endings.expectTaker(owners.session(place));
                     }
@@ -368,7 +376,7 @@ public final class Prefetch {
         int wideNamed = wide.size;
         for (int index = 0; index < met.size; index++) {
             listAround(met.values[index]);
-            holdings.expectReceived(listOwner(met.values[index]), sideNumber(met.values[index]));
+            holdings.expectFill(listOwner(met.values[index]), sideNumber(met.values[index]));
         }
         resting.step();
         moving.step();

@@ -38,6 +38,10 @@ abstract class Rows extends Slabs {
         touchWords(rows, width);
     }
 
+    public final void touch(int row) {
+        touchWord(row * width);
+    }
+
     /** See {@link #wantWord}. It is for a row's first line. */
     public final void want(int row) {
         wantWord(row * width);

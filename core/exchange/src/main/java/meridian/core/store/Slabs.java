@@ -83,6 +83,11 @@ public class Slabs {
         wanted.addIf(isWanted, anySlab(index >>> BITS), offset(index));
     }
 
+    /** Starts bringing into the cache one word, which need not exist. */
+    public final void touchWord(int index) {
+        touched = Loads.keep(0, peekLong(index));
+    }
+
     /** Starts bringing into the cache the word at each of these numbers times a stride. They need not exist. */
     public final void touchWords(Numbers numbers, int stride) {
         int[] values = numbers.values;

@@ -7,6 +7,7 @@ import meridian.core.state.Instrument;
 import meridian.core.state.Instruments;
 import meridian.core.state.MarginChoices;
 import meridian.core.state.Position;
+import meridian.core.state.Prefetch;
 import meridian.core.state.Sides;
 import meridian.core.state.State;
 import meridian.core.state.Venue;
@@ -22,6 +23,7 @@ final class Deleveraging {
     private static final int MOST_FROM_LINE = 1_000;
 
     private final Venue venue;
+    private final Prefetch prefetch;
     private final Holders holders;
     private final Instruments instruments;
     private final DeleveragingLines lines;
@@ -37,6 +39,7 @@ final class Deleveraging {
 
     Deleveraging(State state, Margin margin, Settlement settlement, Cancels cancels, Feed feed) {
         this.venue = state.venue;
+        this.prefetch = state.prefetch;
         this.holders = state.positions.holders;
         this.instruments = state.instruments;
         this.lines = state.deleveragingLines;
@@ -127,6 +130,7 @@ final class Deleveraging {
 
     /** Returns its work, and leaves the counterparty's position in hand. */
     private int take(Closeout closeout, Side side, long concession) {
+        prefetch.beforeDeleveraging(counterparty);
         int ordersBefore = counterparty.openOrders();
         Instrument perpetual = closeout.ticket.instrument();
         long held = position.find(counterparty.id(), perpetual.id()).opposite(perpetual.side(side));

@@ -4,7 +4,6 @@ import meridian.core.state.Account;
 import meridian.core.state.Accounts;
 import meridian.core.state.Drift;
 import meridian.core.state.State;
-import meridian.core.store.Numbers;
 import meridian.core.store.SummedSlabs;
 
 /**
@@ -16,15 +15,9 @@ final class Renewals {
     private static final int REVISION = 1;
     private static final int RELIEF = 2;
     private static final int PROFIT = 3;
-    private static final int GROUP = 128;
 
     private final Drift drift;
     private final SummedSlabs notes;
-
-    /** The profits that have yet to change. They change together, so that their cache misses overlap. */
-    private final Numbers gainers = new Numbers(GROUP);
-
-    private final long[] gains = new long[GROUP];
 
     Renewals(State state) {
         drift = state.drift;
@@ -32,7 +25,6 @@ final class Renewals {
     }
 
     void note(Account account, long relief, long profit) {
-        addGains();
         int start = start(account);
         notes.setLong(start + MOVES, drift.moves());
         notes.setLong(start + REVISION, account.revision());
@@ -41,25 +33,12 @@ final class Renewals {
     }
 
     void addProfit(Account account, long gain) {
-        gains[gainers.size] = gain;
-        gainers.add(start(account) + PROFIT);
-        if (gainers.size == GROUP) {
-            addGains();
-        }
+        notes.setLong(start(account) + PROFIT, profit(account) + gain);
     }
 
     /** The unrealised profit that the estimate counts, with the fills since then. It has the estimate's doubt. */
     long profit(Account account) {
-        addGains();
         return notes.getLong(start(account) + PROFIT);
-    }
-
-    private void addGains() {
-        notes.touchWords(gainers, 1);
-        for (int index = 0; index < gainers.size; index++) {
-            notes.setLong(gainers.values[index], notes.getLong(gainers.values[index]) + gains[index]);
-        }
-        gainers.clear();
     }
 
     /** Orders and fills adjust the estimate exactly, so it stays exact until a mark moves. */
