@@ -136,7 +136,9 @@ public final class WebServers implements AutoCloseable {
                 .map(keys -> keys.node(cluster.config().frontEnds().get(0).name()))
                 .ifPresent(own ->
                         arguments.addAll(List.of("--certificate=" + own.certificate(), "--key=" + own.privateKey())));
-        return Jvm.process(Distribution.current(), Jvm.options("web"), Main.class, arguments)
+        List<String> flags = new ArrayList<>(Jvm.options("sockets"));
+        flags.addAll(Jvm.options("web"));
+        return Jvm.process(Distribution.current(), flags, Main.class, arguments)
                 .redirectErrorStream(true)
                 .redirectOutput(log(server).toFile())
                 .start();
