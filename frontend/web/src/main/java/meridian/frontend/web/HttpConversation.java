@@ -68,6 +68,9 @@ final class HttpConversation extends ChannelInboundHandlerAdapter {
     private PatientTls tls;
     private boolean owesAnswer;
 
+    /** It ends once all that has been begun is answered. */
+    private boolean isEnding;
+
     // These are about the present request.
     private Request request;
     private byte[] body;
@@ -123,7 +126,7 @@ final class HttpConversation extends ChannelInboundHandlerAdapter {
                 && before != null
                 && isInLine(before.head())
                 && HttpUtil.isKeepAlive(before.head())
-                && (last == null || !last.answer().isCompletedExceptionally())
+                && !isEnding
                 && begun.size() < MOST_BEGUN
                 && place.staysWithItsClient();
     }
@@ -256,10 +259,12 @@ final class HttpConversation extends ChannelInboundHandlerAdapter {
         owesAnswer = true;
         routes.metrics().onAnswer(refusal);
         FullHttpResponse response = response(result, refusal);
-        boolean staysOpen = hasReadAll
-                && request != null
-                && response.status().code() / 100 != 4
-                && HttpUtil.isKeepAlive(request.head());
+        isEnding |= !hasReadAll
+                || request == null
+                || response.status().code() / 100 == 4
+                || !HttpUtil.isKeepAlive(request.head());
+        // A client takes it that nothing behind the last answer has been carried out.
+        boolean staysOpen = !isEnding || !begun.isEmpty();
         if (!staysOpen || !request.head().protocolVersion().isKeepAliveDefault()) {
             response.headers()
                     .set(HttpHeaderNames.CONNECTION, staysOpen ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);

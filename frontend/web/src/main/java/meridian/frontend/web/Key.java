@@ -23,7 +23,7 @@ final class Key {
     final OrderLookUps lookUps = new OrderLookUps();
 
     /** It belongs to the key's {@link #home}, and is null while the key does not trade. */
-    KeySessions.Open session;
+    KeySessions.Open open;
 
     private final Caller share;
     private final ApiKey name;

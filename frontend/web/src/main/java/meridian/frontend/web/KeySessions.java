@@ -52,9 +52,11 @@ final class KeySessions {
                 thens.forEach(then -> then.accept(null, Refusal.notCarriedOut()));
                 return;
             }
-            Open open = key.session = key.session == null ? new Open(key) : key.session;
-            open.session.submit(requests, timeline, receivedNanos, thens);
-            open.entry.attend();
+            if (key.open == null) {
+                key.open = new Open(key);
+            }
+            key.open.session.submit(requests, timeline, receivedNanos, thens);
+            key.open.entry.attend();
         });
         return outcomes;
     }
@@ -80,7 +82,7 @@ final class KeySessions {
         }
 
         private void forget(Key key) {
-            key.session = null;
+            key.open = null;
             entry.remove();
         }
 

@@ -6,6 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
 import io.vertx.core.json.JsonObject;
 import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
@@ -96,6 +97,26 @@ class PipeliningTest {
 
         assertThat(begun.keySet()).containsExactly("first");
         assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void allThatHasBeenBegunIsAnsweredBeforeARefusalEndsTheConnection() {
+        receive(post("cancel", "replayed") + post("create", "second") + post("create", "third"));
+        onThread(() -> begun.get("replayed").completeExceptionally(Refusal.outsideWindow("it has had its answer")));
+        FullHttpResponse refusal = channel.readOutbound();
+        assertThat(refusal.status().code()).isEqualTo(401);
+        assertThat(HttpUtil.isKeepAlive(refusal)).isTrue();
+
+        receive(post("create", "late"));
+        finish("second");
+        finish("third");
+
+        assertThat(HttpUtil.isKeepAlive(channel.<FullHttpResponse>readOutbound()))
+                .isTrue();
+        assertThat(HttpUtil.isKeepAlive(channel.<FullHttpResponse>readOutbound()))
+                .isFalse();
+        assertThat(channel.isOpen()).isFalse();
+        assertThat(begun.keySet()).containsExactly("replayed", "second", "third");
     }
 
     @Test
