@@ -1,6 +1,6 @@
 # MN4: The fund lost more than its cap
 
-Status: fixed from cluster version 7.
+Status: fixed in part, from cluster version 7. A short position from before that, or from a bust, can still lose more than the cap.
 
 Found by: a tester of the core and its money, on real processes.
 
