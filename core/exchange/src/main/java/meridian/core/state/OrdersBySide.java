@@ -2,10 +2,9 @@ package meridian.core.state;
 
 import static meridian.core.store.Table.NONE;
 
-import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import meridian.protocol.sbe.Side;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 
@@ -14,11 +13,11 @@ import org.agrona.collections.LongArrayList;
  * of a large account, so these lists are brought up to date only when they are asked. They decide nothing, and can be dropped at any time.
  */
 final class OrdersBySide {
-    private record Key(int session, int instrument, Side side) {}
-
     private final Orders orders;
     private final OpenOrders open;
-    private final Map<Key, Queue> queues = new HashMap<>();
+    /** By session, book and side. */
+    private final Map<Long, Queue> queues = new TreeMap<>();
+
     private long entries;
 
     OrdersBySide(Orders orders, OpenOrders open) {
@@ -37,7 +36,8 @@ final class OrdersBySide {
     /** Offers up to that many, and returns how many. */
     int select(Account account, int session, BookSide side, int limit, Selection selection) {
         int instrument = side.instrument.id();
-        Queue queue = queues.computeIfAbsent(new Key(session, instrument, side.side()), key -> new Queue(side.sells()));
+        long key = ((long) session << Integer.SIZE) | (2L * instrument + side.sells());
+        Queue queue = queues.computeIfAbsent(key, absent -> new Queue(side.sells()));
         open.visit(account, session, instrument, queue.newestId, NONE, Integer.MAX_VALUE, queue);
         return queue.offer(limit, selection);
     }
