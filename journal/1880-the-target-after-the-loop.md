@@ -6,6 +6,7 @@
 
 1. Admission now waits for the slowest witness ([1680](1680-admission-waits-for-the-spare-witness.md)). What does that cost the target, and does the loss of a zone now take under 2 s? If not, which step is late? Do five witnesses carry more than three?
 2. Tapes explain only a part of what the liquidating seconds cost on these machines. What does a profile of the witnesses show in those seconds? Do one leading risk replica, and fair shares of the looks at the core, mend the fall and the cut?
+3. Does the last design meet the target's marks, and is it quicker than 0.6.0 in three turns on the same machines? Where does its time go, and where does the ramp saturate? A first run times the replicas' machines on the real records, and the slowest are then left out, as an operator would change a witness.
 
 ## 1. Before the work on speed
 
