@@ -6,7 +6,7 @@ Found by: a run of `target.toml` on separate machines, at d617d6c8e.
 
 ## How it showed
 
-Most sessions of the lost zone logged in again only after 2.3 s, and 5,058 outcomes were late. Its subscribers were 2.9 s behind.
+About half of the sessions of the lost zone logged in again only after 2.3 s, and 5,058 outcomes were late. Its subscribers were 2.9 s behind.
 
 ## Cause
 
