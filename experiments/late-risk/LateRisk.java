@@ -1,6 +1,9 @@
 package meridian.harness.core;
 
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,13 +13,17 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import meridian.core.Core;
 import meridian.core.state.State;
+import meridian.core.view.AccountView;
 import meridian.harness.workload.WorkloadFile;
 import meridian.protocol.Envelope;
 import meridian.protocol.RecordHandler;
 import meridian.protocol.RecordKind;
 import meridian.protocol.sbe.LiquidateDecoder;
+import meridian.protocol.sbe.MessageHeaderEncoder;
+import meridian.protocol.sbe.RiskAliveEncoder;
 import meridian.risk.liquidation.Heartbeat;
 import meridian.risk.liquidation.Liquidator;
 import meridian.risk.liquidation.Proposer;
@@ -30,8 +37,9 @@ public final class LateRisk implements Traffic.RiskReplicas, RecordHandler {
     private static final long SECOND = 1_000 * MILLI;
     private static final long WAY_IN_NANOS = 8 * MILLI;
     private static final long CURRENT_NANOS = 250 * MILLI;
-    private static final int RING_BYTES = 1 << 30;
+    private static final int RING_BYTES = 1 << 29;
     private static final int HEADER = 16;
+    private static final int ACCOUNTS = 1_000_000;
     private static final int SAMPLE_STRIDE = 61;
     private static final RecordKind[] KINDS = RecordKind.values();
     private static final boolean PREVIEWS = !Boolean.getBoolean("blind");
@@ -50,16 +58,49 @@ public final class LateRisk implements Traffic.RiskReplicas, RecordHandler {
         }
     }
 
+    /** From when an account falls below maintenance until a figure of it changes. */
+    private static final class Waits {
+        private final ToLongFunction<AccountView> figure;
+        private final long[] since = new long[ACCOUNTS];
+        private final long[] figureThen = new long[ACCOUNTS];
+        private final LongArrayList waits = new LongArrayList();
+
+        Waits(ToLongFunction<AccountView> figure) {
+            this.figure = figure;
+        }
+
+        void sample(int id, AccountView account, boolean wasUnder, boolean isUnder, long millis) {
+            if (since[id] != 0 && figure.applyAsLong(account) != figureThen[id]) {
+                waits.addLong(millis - since[id]);
+                since[id] = 0;
+            }
+            if (!wasUnder) {
+                since[id] = millis;
+                figureThen[id] = figure.applyAsLong(account);
+            }
+            since[id] = isUnder ? since[id] : 0;
+        }
+
+        @Override
+        public String toString() {
+            long[] all = waits.longStream().sorted().toArray();
+            return all.length == 0 ? "none" : "%d waits, mean %.0f, p50 %d, p90 %d, p99 %d ms".formatted(all.length,
+                    waits.longStream().average().orElseThrow(), all[all.length / 2], all[all.length * 9 / 10], all[all.length * 99 / 100]);
+        }
+    }
+
     private final InProcessVenue venue;
     private final State state;
     private final long fallNanos;
+    private final String[] descriptions;
     private final List<Replica> replicas = new ArrayList<>();
     private final UnsafeBuffer ring = new UnsafeBuffer(ByteBuffer.allocateDirect(RING_BYTES + (1 << 16)));
     private final Counts all = new Counts();
-    private final long[] underSince = new long[1_000_000];
-    private final long[] countThen = new long[underSince.length];
-    private final boolean[] under = new boolean[underSince.length];
-    private final LongArrayList waits = new LongArrayList();
+    private final Waits untilNotice = new Waits(AccountView::liquidationCount);
+    private final Waits untilClose =
+            new Waits(account -> account.positions().stream().mapToLong(position -> Math.abs(position.size())).sum());
+    private final boolean[] under = new boolean[ACCOUNTS];
+    private long underMillis;
     private Counts second = new Counts();
     private long written;
     private long intoFallNanos = -1;
@@ -67,19 +108,32 @@ public final class LateRisk implements Traffic.RiskReplicas, RecordHandler {
     private LateRisk(InProcessVenue venue, long fallNanos, String[] descriptions) {
         this.venue = venue;
         this.fallNanos = fallNanos;
+        this.descriptions = descriptions;
         try {
             var field = Core.class.getDeclaredField("state");
             field.setAccessible(true);
             state = (State) field.get(venue.core());
-            var genesis = new java.io.ByteArrayOutputStream();
-            venue.core().writeSnapshot(genesis);
-            for (String description : descriptions) {
-                Core core = Core.readSnapshot(
-                        new java.io.ByteArrayInputStream(genesis.toByteArray()), (channel, key, number, message, at, length) -> {});
-                replicas.add(new Replica(21 + replicas.size(), core, description));
-            }
-        } catch (ReflectiveOperationException | IOException e) {
+        } catch (ReflectiveOperationException e) {
             throw new IllegalStateException(e);
+        }
+    }
+
+    /** They begin from a snapshot, three seconds before the fall. */
+    private void startReplicas() {
+        try {
+            Path file = Files.createTempFile("late-risk", ".snapshot");
+            try (var out = new BufferedOutputStream(Files.newOutputStream(file))) {
+                venue.core().writeSnapshot(out);
+            }
+            for (String description : descriptions) {
+                try (var in = new BufferedInputStream(Files.newInputStream(file))) {
+                    Core core = Core.readSnapshot(in, (channel, key, number, message, at, length) -> {});
+                    replicas.add(new Replica(21 + replicas.size(), core, description));
+                }
+            }
+            Files.delete(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
         venue.alsoTo(this);
     }
@@ -93,11 +147,10 @@ public final class LateRisk implements Traffic.RiskReplicas, RecordHandler {
                 workload,
                 Files.createDirectories(Path.of(arguments[1])),
                 venue -> made[0] = new LateRisk(venue, fallNanos, arguments[2].split(","))));
-        long[] waits = made[0].waits.longStream().sorted().toArray();
-        String waited = waits.length == 0 ? "" : "; %d waits, mean %.0f, p50 %d, p90 %d, p99 %d ms".formatted(
-                waits.length, java.util.Arrays.stream(waits).average().orElseThrow(),
-                waits[waits.length / 2], waits[waits.length * 9 / 10], waits[waits.length * 99 / 100]);
-        made[0].all.print(" all", waited + "; fund " + made[0].venue.core().insuranceFund());
+        made[0].all.print(" all", "; fund " + made[0].venue.core().insuranceFund());
+        System.out.println("until the first notice: " + made[0].untilNotice);
+        System.out.println("until the first close: " + made[0].untilClose);
+        System.out.println("seconds below maintenance, in the sample: " + made[0].underMillis / 1_000);
     }
 
     @Override
@@ -126,8 +179,19 @@ public final class LateRisk implements Traffic.RiskReplicas, RecordHandler {
 
     @Override
     public void step(long nanos, long intoPhasesNanos) {
+        if (intoPhasesNanos < Math.max(0, fallNanos - 3 * SECOND)) {
+            if (nanos % (250 * MILLI) == 0) {
+                UnsafeBuffer alive = new UnsafeBuffer(new byte[Envelope.HEADER_BYTES + RiskAliveEncoder.BLOCK_LENGTH]);
+                new RiskAliveEncoder().wrapAndApplyHeader(alive, 0, new MessageHeaderEncoder()).seenTime(nanos);
+                venue.propose(alive);
+            }
+            return;
+        }
+        if (replicas.isEmpty()) {
+            startReplicas();
+        }
         long before = intoFallNanos;
-        intoFallNanos = intoPhasesNanos < 0 ? -1 : intoPhasesNanos - fallNanos;
+        intoFallNanos = intoPhasesNanos - fallNanos;
         replicas.forEach(replica -> replica.sequenceProposals(nanos));
         replicas.parallelStream().forEach(replica -> replica.step(nanos));
         if (intoFallNanos >= 0 && intoFallNanos / (20 * MILLI) != before / (20 * MILLI)) {
@@ -140,22 +204,15 @@ public final class LateRisk implements Traffic.RiskReplicas, RecordHandler {
         }
     }
 
-    /** From when an account falls below maintenance until its next liquidation. */
     private void sampleWaits(long millis) {
         Core core = venue.core();
         for (int id = 1; id <= core.highestAccountId(); id += core.accounts() > 100_000 ? SAMPLE_STRIDE : 7) {
             boolean below = core.belowMaintenance(id);
             if (below || under[id]) {
-                long count = core.account(id).liquidationCount();
-                if (underSince[id] != 0 && count != countThen[id]) {
-                    waits.addLong(millis - underSince[id]);
-                    underSince[id] = 0;
-                }
-                if (!under[id]) {
-                    underSince[id] = millis;
-                    countThen[id] = count;
-                }
-                underSince[id] = below ? underSince[id] : 0;
+                AccountView account = core.account(id);
+                untilNotice.sample(id, account, under[id], below, millis);
+                untilClose.sample(id, account, under[id], below, millis);
+                underMillis += below ? 20 : 0;
             }
             under[id] = below;
         }

@@ -408,6 +408,49 @@ class KeepingUpTest {
         expectNoLoss();
     }
 
+    @ParameterizedTest(name = "{0} longs, {1} shorts, {2} ms behind")
+    @CsvSource({"5000, 5000, 2000", "60000, 1, 950"})
+    void orIfTheNewestRecordsReachThemJustAsLate(int longs, int shorts, int behindMillis) throws IOException {
+        risk.delayNewestRecords(behindMillis);
+        evenIfAllThatTheySeeIsSecondsOld(longs, shorts, 99, behindMillis);
+    }
+
+    @Test
+    void replicasThatAreBehindProposeNothingThatCouldCloseNothing() throws IOException {
+        int account = distressedAndSeenLate();
+
+        assertThat(core.account(account).liquidationCount()).isZero();
+    }
+
+    @Test
+    void unlessTheyCannotKnowTheNewestPrices() throws IOException {
+        risk.delayNewestRecords(800);
+
+        assertThat(core.account(distressedAndSeenLate()).liquidationCount()).isPositive();
+    }
+
+    @Test
+    void theyDoNotWaitForTheirCoresToReachAPriceThatMakesAnAccountUrgent() throws IOException {
+        int account = distressedAndSeenLate();
+
+        send.index(BOOK, MARK * 92 / 100);
+        risk.run(200);
+
+        assertThat(core.belowMaintenance(account)).isFalse();
+    }
+
+    /** Returns an account that has been below maintenance for 3 s, with no bids. */
+    private int distressedAndSeenLate() throws IOException {
+        list(1);
+        int account = leveragedLong(BOOK, 1_000, hedge) - 1;
+        risk.fallBehind(venue, 800);
+        risk.run(2_000);
+        send.index(BOOK, MARK * 94 / 100);
+        risk.run(3_000);
+        assertThat(core.belowMaintenance(account)).isTrue();
+        return account;
+    }
+
     @Test
     void orOlderThanTheFallTakesToUseUpAMargin() throws IOException {
         list(1);

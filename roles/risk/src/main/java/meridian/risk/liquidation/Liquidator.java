@@ -80,7 +80,7 @@ public final class Liquidator {
     public Liquidator(Proposer proposer, long nowNanos) {
         this.proposer = proposer;
         lead = new Lead(proposer.nodeId());
-        ahead = new Ahead(holdings, lead);
+        ahead = new Ahead(proposer, holdings, lead, nowNanos);
         watch = new MarginWatch(holdings, this::onDistress, this::forget, nowNanos);
         deleveraging = new DeleveragingQueues(holdings, nowNanos);
         takers = new Takers(holdings, distressed, this::awaitTurn);
@@ -136,7 +136,7 @@ public final class Liquidator {
     }
 
     private void lookAhead(long nowNanos) {
-        proposer.preview(ahead);
+        ahead.read(nowNanos, stateNanos());
         boolean hasReason = feed.isBusy() || nowNanos - proposedAtNanos < LEADS_ON_NANOS;
         lead.decide(Math.max(ahead.newestNanos(), stateNanos()), hasReason && !proposer.isSlow());
     }
@@ -226,13 +226,16 @@ public final class Liquidator {
             account.urgent = distress.urgent();
             queueOf(account).add(account, distress);
         }
-        if (isLongBehind(nowNanos)) {
+        if (isLongBehind(nowNanos) && ahead.mayBeUrgent(distress)) {
             distress.assumeTheWorst();
         }
         int share = Math.max(LEAST_SHARE, MESSAGES_PER_ROUND_TRIP / Math.max(1, urgent.size()));
         int messages = review.carryOut(account, distress, share, distressed.size(), nowNanos);
         messagesLeft -= messages;
         proposedAtNanos = messages > 0 ? nowNanos : proposedAtNanos;
+        if (messages == 0 && isLongBehind(nowNanos)) {
+            account.postponeTo(Math.min(account.dueAtNanos(), nowNanos + LONGEST_POSTPONEMENT_NANOS));
+        }
         awaitTurn(account);
     }
 

@@ -14,7 +14,11 @@ final class Margin {
 
     /** Below half of maintenance it may be deleveraged, and could soon cost the fund money. */
     boolean isUrgent() {
-        return equity < (maintenance + positions + 1) / 2;
+        return isUrgentAfter(0);
+    }
+
+    boolean isUrgentAfter(double loss) {
+        return (double) (equity - (maintenance + positions + 1) / 2) < loss;
     }
 
     Margin set(long newEquity, long newMaintenance, long newGross, int newPositions) {
