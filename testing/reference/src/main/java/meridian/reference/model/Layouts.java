@@ -87,7 +87,10 @@ final class Layouts {
                 WithdrawDecoder.referenceTextEncodingOffset(),
                 WithdrawDecoder.unlessEncodingOffset());
         appended(ReverseDepositDecoder.TEMPLATE_ID, ReverseDepositDecoder.unlessEncodingOffset());
-        appended(BustTradeDecoder.TEMPLATE_ID, BustTradeDecoder.unlessEncodingOffset());
+        appended(
+                BustTradeDecoder.TEMPLATE_ID,
+                BustTradeDecoder.unlessEncodingOffset(),
+                BustTradeDecoder.markPriceEncodingOffset());
         appended(RiskAliveDecoder.TEMPLATE_ID, RiskAliveDecoder.stateTimeEncodingOffset());
         appended(FundInsuranceDecoder.TEMPLATE_ID, FundInsuranceDecoder.referenceTextEncodingOffset());
         appended(
