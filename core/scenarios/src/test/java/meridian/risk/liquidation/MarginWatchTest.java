@@ -245,7 +245,7 @@ class MarginWatchTest implements Proposer {
             feed.step(nowNanos, false);
         } while (feed.idleNanos(nowNanos) <= 0);
         do {
-            watch.step(nowNanos);
+            watch.step(nowNanos, false);
         } while (watch.isInPass());
     }
 

@@ -107,7 +107,7 @@ public final class Liquidator {
         callRoll(nowNanos);
         for (; steps > 0; steps--) {
             messagesLeft = Math.min(0, messagesLeft) + (lead.yields() ? MESSAGES_PER_YIELDING_STEP : MESSAGES_PER_STEP);
-            watch.step(nowNanos);
+            watch.step(nowNanos, lead.yields());
             deleveraging.step(nowNanos);
             boolean reviewsAreLeft = proposer.hasRoom() && reviewSome(nowNanos);
             hasWorkLeft = reviewsAreLeft || watch.isInPass() || deleveraging.hasWorkLeft();

@@ -20,7 +20,9 @@ final class MarginWatch {
     /** Accounts and their positions together. */
     private static final int ROWS_PER_STEP = 32_768;
     /** Accounts that are near a line are due in every pass. So the more of them there are, the longer it is to the next. */
-    private static final long REST_NANOS_PER_ROW = 900;
+    private static final long REST_NANOS_PER_ROW = 450;
+    /** While another replica leads, whose passes the liquidations wait for. */
+    private static final long YIELDING_REST_NANOS_PER_ROW = 1_350;
 
     /** The rest of a distance is left for the errors of floating point. */
     private static final double TRUSTED_SHARE = 0.999;
@@ -81,7 +83,7 @@ final class MarginWatch {
         newsNanos = news.complete ? news.timeNanos : newsNanos;
     }
 
-    void step(long nowNanos) {
+    void step(long nowNanos, boolean yields) {
         if (!isInPass() && passIsDue && nowNanos - passAtNanos >= restNanos) {
             beginPass(nowNanos);
         }
@@ -95,7 +97,7 @@ final class MarginWatch {
                 nextGroup++;
             }
         }
-        restNanos = Math.min(CHANGES_NANOS, restNanos + rows * REST_NANOS_PER_ROW);
+        restNanos = Math.min(CHANGES_NANOS, restNanos + rows * (yields ? YIELDING_REST_NANOS_PER_ROW : REST_NANOS_PER_ROW));
     }
 
     boolean isPassDue() {
