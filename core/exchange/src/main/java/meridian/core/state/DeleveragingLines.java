@@ -2,7 +2,6 @@ package meridian.core.state;
 
 import java.util.function.IntConsumer;
 import meridian.core.store.Column;
-import meridian.core.store.KeyedTable;
 import meridian.core.store.Layout;
 import meridian.core.store.PooledTable;
 import meridian.core.store.SortedRows;
@@ -24,7 +23,6 @@ public final class DeleveragingLines extends PooledTable {
     private static final Column OLDER = LAYOUT.derived("older", Layout.ROW_BITS);
     private static final Column NEWER = LAYOUT.derived("newer", Layout.ROW_BITS);
 
-    private final Roots roots;
     private final SortedRows byRank = new SortedRows(this, RANK, AHEAD, BEHIND);
     private int oldest = NONE;
     private int newest = NONE;
@@ -35,31 +33,8 @@ public final class DeleveragingLines extends PooledTable {
     private long searchedLine;
     private int found;
 
-    /** Each line is sorted by itself. Most names are of lines that have been given up, and no search need pass those. */
-    private static final class Roots extends KeyedTable {
-        private static final Layout LAYOUT = Layout.chained("rootOfLine", 4);
-        private static final Column ROOT = LAYOUT.derived("root", Layout.ROW_BITS);
-
-        Roots(Store store) {
-            super(store, LAYOUT);
-        }
-
-        int root(int entry) {
-            return entry == NONE ? NONE : getInt(entry, ROOT);
-        }
-
-        void setRoot(int entry, long line, int root) {
-            if (root == NONE) {
-                remove(entry);
-            } else if (root != root(entry)) {
-                set(entry == NONE ? insert(line) : entry, ROOT, root);
-            }
-        }
-    }
-
     DeleveragingLines(Store store, PassingState passing) {
         super(store, LAYOUT);
-        roots = store.add(new Roots(store));
         passing.add(this, RANK, ACCOUNT);
     }
 
@@ -69,8 +44,10 @@ public final class DeleveragingLines extends PooledTable {
 
     /** Is 0 unless the line has somebody with a lower place than that. */
     public int firstAccount(long line, int belowPlace) {
-        int row = isLine(line) ? firstOf(line) : NONE;
-        return row != NONE && get(checkUnlessTrusting(row), RANK) % PLACES < belowPlace ? getInt(row, ACCOUNT) : 0;
+        int row = isLine(line) ? firstFrom(line) : NONE;
+        return row != NONE && get(checkUnlessTrusting(row), RANK) - line * PLACES < belowPlace
+                ? getInt(row, ACCOUNT)
+                : 0;
     }
 
     public void join(long line, int place, int account) {
@@ -84,7 +61,7 @@ public final class DeleveragingLines extends PooledTable {
     }
 
     public void removeFirst(long line) {
-        remove(firstOf(line));
+        remove(firstFrom(line));
     }
 
     public void clear() {
@@ -93,28 +70,18 @@ public final class DeleveragingLines extends PooledTable {
         }
     }
 
-    private int firstOf(long line) {
+    /** The first row of that line or of a later one. */
+    private int firstFrom(long line) {
         if (line != searchedLine) {
-            moveTo(line);
-            found = byRank.firstFrom(0);
+            found = byRank.firstFrom(line * PLACES);
             searchedLine = line;
         }
         return found;
     }
 
-    /** Returns the line's row among the roots, or {@code NONE}. */
-    private int moveTo(long line) {
-        int entry = roots.find(line);
-        byRank.moveTo(roots.root(entry));
-        return entry;
-    }
-
     private void remove(int row) {
         searchedLine = 0;
-        long line = get(check(row), RANK) / PLACES;
-        int entry = moveTo(line);
-        byRank.remove(row);
-        roots.setRoot(entry, line, byRank.root());
+        byRank.remove(check(row));
         linkByAge(getInt(row, OLDER), getInt(row, NEWER));
         set(row, RANK, 0);
         set(row, ACCOUNT, 0);
@@ -147,10 +114,7 @@ public final class DeleveragingLines extends PooledTable {
     @Override
     protected void derive(int row) {
         searchedLine = 0;
-        long line = get(row, RANK) / PLACES;
-        int entry = moveTo(line);
         byRank.add(row);
-        roots.setRoot(entry, line, byRank.root());
     }
 
     @Override

@@ -22,16 +22,6 @@ public final class SortedRows {
         this.higher = higher;
     }
 
-    /** One object can serve many separate sets, if their owner keeps the root of each. That of an empty one is {@code NONE}. */
-    public void moveTo(int otherRoot) {
-        root = otherRoot;
-    }
-
-    /** Adding and removing may change it. */
-    public int root() {
-        return root;
-    }
-
     public void add(int row) {
         table.set(row, lower, NONE);
         table.set(row, higher, NONE);
