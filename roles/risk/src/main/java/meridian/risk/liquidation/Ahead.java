@@ -13,7 +13,7 @@ import meridian.protocol.sbe.RiskAliveDecoder;
 import org.agrona.DirectBuffer;
 
 /**
- * What lies in the sequence beyond the state that this one has reached. However far behind it is, it knows
+ * What lies in the sequence beyond the state that this replica has reached. However far behind it is, it knows
  * from this which accounts are being dealt with, who has the {@link Lead}, and how far the prices have gone.
  */
 final class Ahead implements RecordHandler {
@@ -41,9 +41,9 @@ final class Ahead implements RecordHandler {
 
     Ahead(Proposer proposer, Holdings holdings, Lead lead, long nowNanos) {
         this.proposer = proposer;
-        awaitedSinceNanos = readThroughNanos = nowNanos - LONGEST_ECHO_NANOS;
         this.holdings = holdings;
         this.lead = lead;
+        awaitedSinceNanos = readThroughNanos = nowNanos - LONGEST_ECHO_NANOS;
     }
 
     /** @param ofStateNanos the venue time of the replica's state */
@@ -87,7 +87,8 @@ final class Ahead implements RecordHandler {
         int blockOffset = offset + Envelope.HEADER_BYTES;
         int blockLength = length - Envelope.HEADER_BYTES;
         if (kind == RecordKind.REQUEST) {
-            if (templateId == IndexPriceDecoder.TEMPLATE_ID && blockLength >= IndexPriceDecoder.observedAtEncodingOffset()) {
+            if (templateId == IndexPriceDecoder.TEMPLATE_ID
+                    && blockLength >= IndexPriceDecoder.observedAtEncodingOffset()) {
                 report.wrap(payload, blockOffset, blockLength, IndexPriceDecoder.SCHEMA_VERSION);
                 onReport(timeNanos);
             }

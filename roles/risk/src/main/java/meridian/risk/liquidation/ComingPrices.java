@@ -32,7 +32,8 @@ final class ComingPrices {
             Position position = positions.get(place);
             int side = BookSide.of(position).index();
             if (reportedNanos[side] > stateNanos) {
-                double fall = 1 - (double) prices[side] / (double) position.perpetual().mark();
+                double fall = 1
+                        - (double) prices[side] / (double) position.perpetual().mark();
                 loss += (double) position.value() * Math.max(0, Long.signum(position.size()) * fall);
             }
         }

@@ -30,9 +30,11 @@ public final class Liquidator {
     private static final int MESSAGES_PER_STEP = 192;
     /** While another leads. That is all that a quiet venue needs, and those whom the leader overlooks come to the front of the queue. */
     private static final int MESSAGES_PER_YIELDING_STEP = 1;
-    /** After a proposal it goes on leading for so long, though the venue is not busy. */
+    /** After a poll with more proposals than this, it leads for a while though the venue is not busy. */
+    private static final int FEW_PROPOSALS = 8;
+
     private static final long LEADS_ON_NANOS = TimeUnit.SECONDS.toNanos(1);
-    /** A replica can catch up much faster than time passes. */
+    /** Of a review that waits for what lies ahead, since the core can catch up much faster than time passes, and prices go on moving. */
     private static final long LONGEST_POSTPONEMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     /** Each lets the core look at a thousand accounts, and liquidate some hundreds. */
     private static final long ROLL_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -64,7 +66,10 @@ public final class Liquidator {
     private long stepAtNanos;
     private long currentAtNanos;
     private long calledRollNanos;
-    private long proposedAtNanos;
+    private long burstAtNanos;
+    /** The venue time of the last look, which may not have told all. */
+    private long lookedNanos;
+
     private int accounts;
     private int turns;
     private boolean hasWorkLeft;
@@ -90,7 +95,7 @@ public final class Liquidator {
         stepAtNanos = nowNanos;
         calledRollNanos = nowNanos;
         currentAtNanos = nowNanos;
-        proposedAtNanos = nowNanos - LEADS_ON_NANOS;
+        burstAtNanos = nowNanos - LEADS_ON_NANOS;
     }
 
     /** Returns the proposals sent. Looking does not count as work, so that an idle replica sleeps between steps. */
@@ -113,7 +118,9 @@ public final class Liquidator {
             hasWorkLeft = reviewsAreLeft || watch.isInPass() || deleveraging.hasWorkLeft();
         }
         distressedCount.lazySet(distressed.size());
-        return (int) (proposed.get() - proposedBefore);
+        int sent = (int) (proposed.get() - proposedBefore);
+        burstAtNanos = sent > FEW_PROPOSALS ? nowNanos : burstAtNanos;
+        return sent;
     }
 
     /** How long it can do without a poll. */
@@ -137,7 +144,7 @@ public final class Liquidator {
 
     private void lookAhead(long nowNanos) {
         ahead.read(nowNanos, stateNanos());
-        boolean hasReason = feed.isBusy() || nowNanos - proposedAtNanos < LEADS_ON_NANOS;
+        boolean hasReason = feed.isBusy() || nowNanos - burstAtNanos < LEADS_ON_NANOS;
         lead.decide(Math.max(ahead.newestNanos(), stateNanos()), hasReason && !proposer.isSlow());
     }
 
@@ -155,6 +162,7 @@ public final class Liquidator {
 
     private void onNews(News news) {
         accounts = news.accounts;
+        lookedNanos = news.timeNanos;
         distressed.prepareFor(accounts);
         watch.onNews(news);
         if (news.hasPrices()) {
@@ -204,7 +212,7 @@ public final class Liquidator {
             if (account == null) {
                 return false;
             }
-            long unseenNanos = ahead.proposedNanos(account.id()) - stateNanos();
+            long unseenNanos = ahead.proposedNanos(account.id()) - lookedNanos;
             if (unseenNanos > 0) {
                 account.postponeTo(nowNanos + Math.min(unseenNanos, LONGEST_POSTPONEMENT_NANOS));
                 awaitTurn(account);
@@ -232,7 +240,6 @@ public final class Liquidator {
         int share = Math.max(LEAST_SHARE, MESSAGES_PER_ROUND_TRIP / Math.max(1, urgent.size()));
         int messages = review.carryOut(account, distress, share, distressed.size(), nowNanos);
         messagesLeft -= messages;
-        proposedAtNanos = messages > 0 ? nowNanos : proposedAtNanos;
         if (messages == 0 && isLongBehind(nowNanos)) {
             account.postponeTo(Math.min(account.dueAtNanos(), nowNanos + LONGEST_POSTPONEMENT_NANOS));
         }

@@ -97,7 +97,8 @@ final class MarginWatch {
                 nextGroup++;
             }
         }
-        restNanos = Math.min(CHANGES_NANOS, restNanos + rows * (yields ? YIELDING_REST_NANOS_PER_ROW : REST_NANOS_PER_ROW));
+        restNanos =
+                Math.min(CHANGES_NANOS, restNanos + rows * (yields ? YIELDING_REST_NANOS_PER_ROW : REST_NANOS_PER_ROW));
     }
 
     boolean isPassDue() {
