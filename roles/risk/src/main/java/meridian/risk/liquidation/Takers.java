@@ -1,6 +1,5 @@
 package meridian.risk.liquidation;
 
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.agrona.collections.LongArrayQueue;
@@ -12,9 +11,6 @@ import org.agrona.collections.LongArrayQueue;
  */
 final class Takers {
     private static final int PROMISE_WORDS = 4;
-
-    /** By then a proposal has taken its share. A replica that is behind would otherwise offer a book only once in all its lag. */
-    private static final long PROMISE_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
     private static final class Demand {
         /** For each: the account's ticket, its count of liquidations until the core has acted, the quantity, and when it was made. */
@@ -136,7 +132,7 @@ final class Takers {
             long madeAtNanos = demand.promises.pollLong();
             if (account != null
                     && holdings.liquidationCount(account.id()) == liquidationCount
-                    && nowNanos - madeAtNanos < PROMISE_NANOS) {
+                    && nowNanos - madeAtNanos < DistressedAccount.IGNORED_AFTER_NANOS) {
                 promised += quantity;
                 addPromise(demand, account, quantity, madeAtNanos);
             }
