@@ -40,10 +40,12 @@ Shares are of all records, over the 15 s and in the worst second. A wait lasts f
 | 300, 1,500, 3,000 | Before | 11.7; 20.8 | 14.9; 25.6 | 1,437 | 2,540 | 7,842 |
 | | The lead alone | 0.2; 0.4 | 4.0; 8.6 | 1,433 | 2,520 | 7,940 |
 | | And the prices ahead | 0.2; 0.3 | 0.6; 1.2 | 1,671 | 2,520 | 8,140 |
+| | **All** | 0.2; 0.3 | 0.5; 0.9 | 1,658 | 2,420 | 8,334 |
 | | All, with short promises | 0.2; 0.3 | 0.8; 1.9 | 1,596 | 2,420 | 8,245 |
 | 1,200, 2,000, 3,000 | Before | 11.6; 26.2 | 12.5; 26.5 | 2,060 | 3,280 | 6,241 |
 | | The lead alone | 0.5; 1.8 | 1.3; 4.0 | 2,114 | 3,380 | 6,263 |
 | | And the prices ahead | 0.3; 1.5 | 0.8; 2.1 | 2,018 | 3,300 | 6,855 |
+| | **All** | 0.4; 1.7 | 0.8; 2.3 | 2,039 | 3,300 | 6,781 |
 | | All, with short promises | 0.4; 2.1 | 1.0; 3.6 | 2,097 | 3,300 | 6,318 |
 | 20, 300, 1,500, and the first dies after 8 s | All, with short promises | 0.1; 0.2 | 0.7; 1.2 | 1,509 | 2,440 | 7,911 |
 
@@ -51,7 +53,9 @@ Shares are of all records, over the 15 s and in the worst second. A wait lasts f
 
 "Short promises" offered a book's orders anew after 60 ms, where a late replica offers them once in all its lag. That gained 60 ms at a lag of 0.3 s. At 1.2 s it lost, since each empty proposal holds its account up for a whole lag, so it was not kept.
 
-**The benchmark's figure gets worse while every replica is behind.** It ends a wait at the first notice, even one that closes nothing. On the late tape its median was 0.66 s before, and is now about 1.7 s, as it always was with prompt replicas.
+**The prices ahead cost time while the quickest replica is 0.3 s behind.** The mean wait grows by 220 ms and the time below maintenance by 6%, though p99 falls by 120 ms. The empty proposals had caught some bids by chance, at up to 58,000 records a second in just the seconds that are overloaded.
+
+**The benchmark's figure gets worse while every replica is behind.** It ends a wait at the first notice, even one that closes nothing. On the late tape its median was 0.66 s before, and is now 1.8 s, beside the 1.6 s that it always was with prompt replicas.
 The mark of 1 s stays out of reach for the reason in [650](650-liquidation-waits-for-bids.md): the target has no backstop, so accounts wait for bids until they are below half.
 
 ## On separate machines
