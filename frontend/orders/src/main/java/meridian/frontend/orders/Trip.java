@@ -26,10 +26,10 @@ final class Trip {
      * @param breakNanos for how long the venue's output has stood still
      * @param queuedNanos the replicas' last word
      */
-    void observe(long breakNanos, long queuedNanos, boolean hasLeader) {
+    void observe(long breakNanos, long queuedNanos, boolean hasSameLeader) {
         longestBreakNanos = Math.max(longestBreakNanos, breakNanos);
         leastQueuedNanos = Math.min(leastQueuedNanos, queuedNanos);
-        lostLeader |= !hasLeader;
+        lostLeader |= !hasSameLeader;
     }
 
     boolean hasRequests() {

@@ -30,6 +30,25 @@ class DistanceTest {
         });
     }
 
+    /** If it passed for a long way, the desks would put their whole backlog ahead of a lost zone's logins. */
+    @Test
+    void norDoesAnElectionThatIsOverBeforeTheLeaderIsMissed() {
+        venue.replicas().forEach(replica -> replica.recordsPerCycle = 20);
+        crowd.trade(30, 1_500);
+
+        venue.sequence.leaderFallsSilent = true;
+        venue.quorum = false;
+        crowd.trade(30, 400);
+        venue.quorum = true;
+
+        for (int millis = 0; millis < 1_000; millis++) {
+            crowd.trade(30, 1);
+            assertThat(venue.sequence.entries.size() - venue.replicas().get(0).certified())
+                    .as("records ahead of a login, of which 20 go in a millisecond")
+                    .isLessThan(4_000);
+        }
+    }
+
     /** Beyond 275 ms it is the clients' own windows that leave the venue idle. */
     @ParameterizedTest
     @CsvSource({"150, 95", "300, 85", "450, 60"})
