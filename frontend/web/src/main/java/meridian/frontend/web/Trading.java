@@ -136,7 +136,8 @@ record Trading(
                         .key()
                         .lookUps
                         .find(name, question -> queries.askForOrders(instruction.key(), question)));
-        return Refusal.after(LOOK_UP_NANOS, found, Refusal::notCarriedOut)
+        long leftNanos = instruction.receivedNanos() + LOOK_UP_NANOS - System.nanoTime();
+        return Refusal.after(leftNanos, found, Refusal::notCarriedOut)
                 .thenAccept(order -> order.ifPresent(terms::requireThoseOf));
     }
 
