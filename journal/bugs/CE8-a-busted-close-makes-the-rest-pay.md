@@ -27,3 +27,5 @@ The fee balance pays for a gap between the trade and its bust. A program that se
 ## Test
 
 `OwnMarginTest.norDoesABustOfItsClose` and the three tests after it failed without the fix.
+
+The search for theft demanded that no bust leaves any pool further below its initial margin, which an isolated one can keep only by taking more than its own. Of a position that a bust opens, it now demands the initial margin of the trade's price instead, less what the price has moved since.

@@ -14,7 +14,7 @@ A desk dated orders from before a stall only for 100 ms, but one read takes 64 K
 
 ## Fix
 
-A session keeps that date for as long as each of its reads is large (`StalledInput`). A date for the whole desk would have let one flood keep everybody's orders late.
+A session that brings 4 KB of such orders in that time keeps the date for 2 s (`StalledInput`). A date for the whole desk would have let one flood keep everybody's orders late.
 
 ## Test
 
@@ -22,4 +22,4 @@ A session keeps that date for as long as each of its reads is large (`StalledInp
 
 ## Cost
 
-A session that had 4 KB of such orders waiting can have a fresh one rejected, within a second of the last of those. Orders with a deadline take no more time.
+Such a session can have fresh ones rejected for up to 2 s. Orders with a deadline take no more time.

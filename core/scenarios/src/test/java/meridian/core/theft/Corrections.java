@@ -38,6 +38,7 @@ final class Corrections {
         long fees = ledger.fees;
         correct(
                 ofFees.getOrDefault(reference, OF_AN_ACCOUNT),
+                Map.of(),
                 () -> venue.send.reverseDeposit(reference),
                 () -> "staff reverse deposit " + reference);
         verdict.reachedIf(ledger.fees < fees && !ofFees.containsKey(reference), Event.REVERSED_AT_A_LOSS);
@@ -64,8 +65,16 @@ final class Corrections {
                 .sellerFee(step.choice() % 3 == 0 ? -fee : 0);
         long fees = ledger.fees;
         long exposure = account.exposure(book);
+        Map<Account, Long> leastEquities = new HashMap<>();
+        for (Account pool : ledger.accounts) {
+            if (pool.isIsolated() && pool.pool(book) == pool && (pool.id == account.id || pool.id == step.other())) {
+                long change = (pool.id == account.id) == sells ? -quantity : quantity;
+                noteLeastEquity(leastEquities, pool, book, change, price, fee);
+            }
+        }
         correct(
                 OF_AN_ACCOUNT,
+                leastEquities,
                 () -> venue.send.request(Sender.OPERATOR),
                 () -> "staff bust %d at %d on %s, between %s and account %d"
                         .formatted(quantity, price, book, account, step.other()));
@@ -74,7 +83,26 @@ final class Corrections {
         verdict.reachedIf(account.exposure(book) > exposure, Event.BUST_RAISED_AN_EXPOSURE);
     }
 
-    private void correct(Request request, Runnable sending, Supplier<String> text) {
+    /**
+     * An isolated position that a bust opens or adds to is entered with the initial margin of the trade's price, and no more may be put
+     * into it. So only what the price has moved since can leave it below its initial margin.
+     *
+     * @param fee the most that either side's can cost it
+     */
+    private static void noteLeastEquity(
+            Map<Account, Long> least, Account pool, Book book, long change, long price, long fee) {
+        Listing listing = book.listing;
+        long held = Long.signum(change) * (pool.size(book) + change);
+        if (held > 0) {
+            long opened = Math.min(held, Math.abs(change));
+            long margin = Exact.bps(listing.up(price, opened), listing.initialBps(held));
+            long loss = listing.up(Math.max(0, Long.signum(change) * (price - book.mark)), Math.abs(change));
+            least.put(pool, pool.now().equity() + margin - loss - fee - listing.slack());
+        }
+    }
+
+    /** @param leastEquities of the pools that need not keep their initial margin if they have that much */
+    private void correct(Request request, Map<Account, Long> leastEquities, Runnable sending, Supplier<String> text) {
         long fund = ledger.fund;
         venue.apply(request, sending, text);
         if (ledger.fund < fund || ledger.fees < 0 || ledger.coinFees < 0) {
@@ -83,8 +111,10 @@ final class Corrections {
         for (Account account : ledger.accounts) {
             Figures before = account.before;
             Figures now = account.now();
+            boolean hasEntryMargin = now.equity() >= leastEquities.getOrDefault(account, Long.MAX_VALUE);
             if (now.equity() < Math.min(0, before.equity())
-                    || now.equity() - now.initial() < Math.min(0, before.equity() - before.initial())
+                    || (now.equity() - now.initial() < Math.min(0, before.equity() - before.initial())
+                            && !hasEntryMargin)
                     || now.equity() - now.maintenance() < Math.min(0, before.equity() - before.maintenance())) {
                 verdict.broken(Promise.CORRECTIONS, "%s went from %s to %s", account, before, now);
             }

@@ -138,7 +138,8 @@ final class Intake {
         if (!Envelope.lacksDeadline(request, offset, length)) {
             return request;
         }
-        boolean mayHaveWaited = input.mayHaveWaited(length, nowNanos, nowNanos - wokeNanos < AFTER_STALL_NANOS);
+        boolean mayHaveWaited =
+                input.mayHaveWaited(length, nowNanos, nowNanos - wokeNanos < AFTER_STALL_NANOS, wokeNanos);
         return withDeadline(request, offset, length, mayHaveWaited ? stalledVenueNanos : venueNanos());
     }
 

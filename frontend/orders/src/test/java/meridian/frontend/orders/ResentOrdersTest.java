@@ -9,6 +9,7 @@ import meridian.protocol.soup.Soup;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -66,20 +67,27 @@ class ResentOrdersTest {
     /** The later ones stand for what the first reads have left in the socket. */
     @Test
     void howeverManyReadsItTakesToReachIt() {
+        afterAStall(4, 100, 80);
+
+        expectLate(first.last());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 10", "12, 100"})
+    void butASessionThatGoesOnSendingBurstsIsNotLateForEver(int bursts, int orders) {
+        afterAStall(bursts, orders, 250);
+
+        assertThat(first.last()).isInstanceOf(Response.OrderAccepted.class);
+    }
+
+    private void afterAStall(int bursts, int orders, int apartMillis) {
         venue.frontEnd(1).frozen = true;
         venue.runMillis(2_500);
         venue.frontEnd(1).wakeBeforeReading();
-        long id = 1;
-        for (int read = 0; read < 4; read++) {
-            for (int order = 0; order < 100; order++) {
-                first.request(Messages.order(id++));
-            }
-            venue.runMillis(80);
+        for (long id = 1; id <= (long) bursts * orders; id++) {
+            first.request(Messages.order(id));
+            venue.runMillis(id % orders == 0 ? apartMillis : 0);
         }
-        expectLate(first.last());
-
-        venue.runMillis(1_000);
-        assertThat(outcome(first, Messages.order(id))).isInstanceOf(Response.OrderAccepted.class);
     }
 
     @Test
