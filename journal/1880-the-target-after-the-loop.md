@@ -29,3 +29,16 @@ Market data was up to 2.9 s behind, because front ends that had lost one replica
 **The liquidating seconds are dear even with prompt risk replicas.** In seconds 9 to 12 the quickest replica needed 2.7 to 4 µs a record, and the venue sequenced 170,000 to 306,000.
 
 The sitting cost 75 processor-hours.
+
+## 2. The witnesses' profile
+
+The build was ccc14bc03, which has [one leading risk replica](1800-one-risk-replica-leads.md), [the blackhole](1810-the-deciding-thread-to-a-tenth-of-a-percent.md) and [fair looks](1850-where-a-lost-zones-sessions-wait.md). The machines were new ones of the same kind, and async-profiler sampled the replicas every 2 ms.
+**The run failed, and was no quicker:** 345,000 in the fall and 419,000 without the zone, with 31,281 late outcomes and a worst wait of 3,097. Two of its three witnesses were slow, at 2.6 µs a record. So single runs on different machines compare nothing.
+
+- **The risk replicas made 0.55 million proposals, against 1.28 million.** The one that was seconds behind made 33,000.
+- **A slow host has the same profile as a quick one,** and takes 1.5 to 2 times as long over every part of it. Reading ahead is 24%, sweeps 16%, adding to books 8% and mass cancels 7 to 9%. In the liquidating seconds, proposals are 26%.
+- **Shedding makes the average record dearer.** The makers' cheap requests are shed first, while the sweeps and mass cancels of quiet sessions all pass. Those take about 0.3 s of each second on a good host. At 98,000 records a second, the quickest witness needed 3.3 µs for each.
+  So a witness that is half as quick costs the venue well over half of its rate, and the seconds that look dear are partly an effect of shedding.
+- **Moved sessions waited twice:** 851 ms for a desk, and then 1,462 ms for admission, on average over the slowest 1%. [1850](1850-where-a-lost-zones-sessions-wait.md) has the three causes that this showed.
+
+The sitting cost 54 processor-hours. We wasted 19 of them by keeping all the machines while one finished the check.
