@@ -60,7 +60,8 @@ The mark of 1 s stays out of reach for the reason in [650](650-liquidation-waits
 
 ## On separate machines
 
-One run of the target with the lead alone made 0.55 million proposals, where the run before had made 1.28 million. The slowest replica, which was 2 to 3 s behind, made 33,000 of them. The hosts differed, and liquidation's p99 was 4.8 s against 3.4. The rig shows no such loss, and we did not find its cause.
+One run of the target with the lead alone made 0.55 million proposals, where the run before had made 1.28 million. The slowest replica, which was 2 to 3 s behind, made 33,000 of them. Reading ahead took about a hundredth of a processor, on the role's thread.
+The hosts differed, and liquidation's p99 was 4.8 s against 3.4. The rig shows no such loss, and we did not find its cause.
 
 ## Wrong guesses
 
