@@ -58,6 +58,18 @@ Shares are of all records, over the 15 s and in the worst second. A wait lasts f
 **The benchmark's figure gets worse while every replica is behind.** It ends a wait at the first notice, even one that closes nothing. On the late tape its median was 0.66 s before, and is now 1.8 s, beside the 1.6 s that it always was with prompt replicas.
 The mark of 1 s stays out of reach for the reason in [650](650-liquidation-waits-for-bids.md): the target has no backstop, so accounts wait for bids until they are below half.
 
+## What it gains
+
+A witness's deciding thread played the late tape as it is with and without reading ahead, in turns of 100 ms. That was at df9beba37, on a machine of 32 processors that ran four other tapes beside it.
+
+| Run | 13 s of the fall, ms without and with | Seconds 9 to 13 | Seconds that the host withheld |
+|---|---|---|---|
+| 1 | 13,852; 12,758 | 5,355; 4,581 | 61 |
+| 2 | 12,537; 11,187 | 5,083; 4,291 | 5 |
+| 3 | 13,150; 12,073 | 5,080; 4,332 | 1 |
+
+That is 8 to 11% of the fall, and 15% of its dearest seconds. The tapes with prompt replicas, and with all of them behind, were not timed.
+
 ## On separate machines
 
 One run of the target with the lead alone made 0.55 million proposals, where the run before had made 1.28 million. The slowest replica, which was 2 to 3 s behind, made 33,000 of them. Reading ahead took about a hundredth of a processor, on the role's thread.
