@@ -128,6 +128,9 @@ public final class Rows {
 
     /** For a cell that holds bytes, or a text, which comes in UTF-8. */
     public byte[] bytes(int row, int column) {
+        if (!isText[column]) {
+            throw new IllegalArgumentException("column " + (column + 1) + " holds numbers");
+        }
         Object value = texts.get((int) number(row, column));
         return value instanceof String text ? text.getBytes(StandardCharsets.UTF_8) : (byte[]) value;
     }
