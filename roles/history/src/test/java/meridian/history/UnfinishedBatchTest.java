@@ -8,9 +8,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import meridian.history.rows.Batch;
+import meridian.history.rows.ManyFills;
+import meridian.history.sql.Database;
 import meridian.history.sql.HistoryWriter;
 import meridian.history.sql.Sql;
+import meridian.history.sql.SqlCall;
 import meridian.history.sql.Upkeep;
+import meridian.protocol.OutputHandler;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -19,6 +24,7 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class UnfinishedBatchTest extends PackedScene {
     private static final String WAITING = "locktype = 'advisory' and objid = 1 and not granted";
+    private static final String BATCH = "relation = cast('progress' as regclass) and mode = 'RowExclusiveLock'";
 
     @BeforeEach
     void writeHalf() throws SQLException {
@@ -94,7 +100,7 @@ class UnfinishedBatchTest extends PackedScene {
             holder.forEach("select pg_advisory_xact_lock(1)", row -> {});
             first = writeInBackground();
             awaitSome("pg_locks where " + WAITING);
-            terminate("relation = cast('progress' as regclass) and mode = 'RowExclusiveLock'");
+            terminate(BATCH);
 
             write(VENUE, packed, HALF, RECORDS);
         }
@@ -103,6 +109,35 @@ class UnfinishedBatchTest extends PackedScene {
         assertThatThrownBy(first::join).hasCauseInstanceOf(SQLException.class);
         assertThat(count("unfinished_parts")).isZero();
         assertSameRows();
+    }
+
+    /** The batch has 15 pieces, so some are left once each of the twelve parts has had one. */
+    @Test
+    void aPartThatHasCommittedOnePieceWritesNoMoreOnceItsBatchHasEnded() throws Exception {
+        Batch large = new ManyFills(VENUE.coreAt(HALF, OutputHandler.NOBODY)).next();
+        execute(
+                packed,
+                "create function hold() returns trigger language plpgsql as $$ begin perform pg_advisory_xact_lock(1); return null; end $$",
+                "create trigger hold after insert on unfinished_parts execute function hold()");
+        CompletableFuture<?> first;
+        try (Sql holder = packed.connectToMaintain()) {
+            holder.forEach("select pg_advisory_xact_lock(1)", row -> {});
+            first = inBackground(() -> append(packed, large));
+            awaitSome("(select from pg_locks where " + WAITING + " having count(*) = 12) as every_part");
+            terminate(BATCH);
+            awaitSome("(select from pg_locks where " + BATCH + " having count(*) = 0) as no_batch");
+        }
+
+        assertThatThrownBy(first::join).hasRootCauseMessage("the batch's transaction has ended before its parts");
+        assertSameRows();
+        assertThat(append(packed, large) && append(plain, large)).isTrue();
+        assertSameRows();
+    }
+
+    private static boolean append(Database database, Batch batch) throws SQLException {
+        try (HistoryWriter writer = new HistoryWriter(database, LedgerTest.CLUSTER)) {
+            return writer.append(batch);
+        }
     }
 
     private void leaveCommittedParts() throws Exception {
@@ -121,10 +156,14 @@ class UnfinishedBatchTest extends PackedScene {
     }
 
     private CompletableFuture<?> writeInBackground() {
+        return inBackground(() -> write(VENUE, packed, HALF, RECORDS));
+    }
+
+    private static CompletableFuture<?> inBackground(SqlCall<?> writing) {
         return CompletableFuture.runAsync(
                 () -> {
                     try {
-                        write(VENUE, packed, HALF, RECORDS);
+                        writing.call();
                     } catch (SQLException e) {
                         throw new CompletionException(e);
                     }
