@@ -97,8 +97,17 @@ class MixedSequencersTest {
                 return;
             }
             followers.forEach(name -> cluster.cluster().fault(node(name), "stall", Map.of("ms", 0)));
+            makeAllMembersAgain();
             giveTheLeadTo(isNewer.get(leader));
         }
+    }
+
+    /** A leader that loses the lead ends the action, although the change may be in its log and be committed later. */
+    private void makeAllMembersAgain() {
+        Await.until("all to be members", PATIENCE, () -> {
+            Shell.Result result = Shell.on(cluster.directory(), "members --set " + String.join(",", ALL));
+            return Await.unless(result.status() == 0, result.output());
+        });
     }
 
     private boolean hasLogged(String leader, List<String> members) {
