@@ -75,6 +75,8 @@ That is 8 to 11% of the fall, and 15% of its dearest seconds. The tapes with pro
 One run of the target with the lead alone made 0.55 million proposals, where the run before had made 1.28 million. The slowest replica, which was 2 to 3 s behind, made 33,000 of them. Reading ahead took about a hundredth of a processor, on the role's thread.
 The hosts differed, and liquidation's p99 was 4.8 s against 3.4. The rig shows no such loss, and we did not find its cause.
 
+On four processors, a small venue of real processes had one of its two risk replicas killed in a fall, twice. The other went on, and the checker found no violation. Its median wait was 1.6 s, against 1.7 s in a run without the fault.
+
 ## Wrong guesses
 
 - We took the leader's limit of 96,000 proposals a second for the cause of the lost 60 ms. Half as many again gained 20 ms at p99, and nothing in the mean. Offering each book half as much again as it held gained 20 ms, and reading the books every 20 ms gained 40.
