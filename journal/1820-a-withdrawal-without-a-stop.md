@@ -21,6 +21,23 @@ The answer stays exact, so no rule changes. But the question is only whether the
 Negative stakes add up to an upper bound. For an account with one position that is exact. For one with several, the bounds part when a stake changes sign, and such accounts are visited only while the amount lies between the bounds.
 Changed accounts are examined whenever there are 2,048, so a withdrawal finds no more than that.
 
+## The result
+
+These are the deciding thread's times on a shared Zen 5 machine, with `DearestRecords` after a replica's warm-up. The builds are cd526fe3f with and without the mends of 1820, [1821](1821-the-largest-holders-by-blocks.md) and [1822](1822-fresh-pages.md). They ran side by side, three times, and ended on the same chain.
+They were not timed on a machine that ran nothing else, nor in a cluster of that size.
+
+| `withdrawals.toml`, 30 s of the fall | Before | After |
+|---|---|---|
+| Longest withdrawal, ms | 58.9; 69.9; 87.6 | 1.9; 2.1; 1.6 |
+| Mean withdrawal, ms | 1.05; 1.29; 1.28 | 0.23; 0.28; 0.24 |
+| Longest tick, ms | 5.5; 5.8; 5.6 | 1.9; 2.4; 2.0 |
+| Records over 5 ms | 41; 64; 62 | 0; 1; 0 |
+| Longest record, ms | As the withdrawal | 5.0; 5.6; 4.2 |
+| All records, s | 20.8; 25.8; 25.8 | 19.7; 23.6; 22.4 |
+
+**So the mark of 5 ms is met in two runs of three, and barely.** The longest record is now always a large maker's login, which cancels up to 10,000 orders.
+On 15 s of `target.toml`'s fall, which has no withdrawals, all records took 1.02, 0.94 and 0.94 times as long as before. That is within this machine's noise.
+
 ## What was tried
 
 The share is the cover's part of the deciding thread, from a profile of that tape on a shared Zen 5 machine. Each is one run.

@@ -20,7 +20,7 @@ For the heap there were these options.
 | Write to the addresses, as `SpareSlabs` does | A wrong guess at the collector's layout would crash the replica |
 | **`madvise` from the address of a new array that is born old** | Chosen. A wrong address does no harm, and a native call holds up no safepoint |
 
-**Result.** On the tape of `withdrawals.toml`, records other than logins that took over 5 ms were 0, 6 and 10 in three runs before, and none in the first run after. We did not time the three mends apart, and did not measure the young collections of a real replica again.
+**Result.** On the tape of `withdrawals.toml`, records other than logins that took over 5 ms were 0, 6 and 10 in three runs before, and none in four runs after. We did not time the three mends apart, and did not measure the young collections of a real replica again.
 
 **Cost.** A replica with over 128 MB of state keeps 64 MB more of its heap in memory, and up to 2 MB more for each table. It needs Linux 5.14, and without that nothing changes.
 
