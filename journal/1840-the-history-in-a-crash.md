@@ -63,6 +63,17 @@ The lag runs from a batch's last record to its commit, and the real role adds up
 Old and new builds wrote the same rows, by count and hash of six tables, for 7.6 million rows of the crash and 1.8 million of `small.toml` with tags.
 [The drill of kills](../experiments/history-writer/Kills.java) passed with seed 1, through 16 kills of writers, 11 of the server, 2 of its processes and 11 of connections. [A trading venue](../experiments/history-writer/roll) went from 0.6.0 to this build, back, forward and to version 7, with no difference at any step. No table, view or index has changed.
 
+Other traffic and the reads were timed on five processors of the busy Zen 5. In three runs each, in turns, `calm.toml` went from 210,000 to 244,000 a second to 300,000 to 352,000. `small.toml` with tags went from 205,000 to 228,000 to 273,000 to 304,000. `peak.toml` and `spot.toml` were not run again.
+
+| Median read in ms, four times each, by the build that wrote the rows | 1.8 million rows: before; now | About 6.5 million: before; now |
+|---|---|---|
+| 50 ended orders of an ordinary account | 16 to 18; 15 to 17 | 11 to 16; 11 to 15 |
+| The same of the busiest | 38 to 49; 37 to 48 | 28 to 48; 37 to 42 |
+| 50 fills | 1.1 to 1.3; 1.1 to 1.6 | 0.8 to 0.9; 0.8 to 1.1 |
+| 50 entries of the ledger | 3.6 to 5.1; 3.8 to 5.0 | 2.1 to 3.5; 2.2 to 3.7 |
+
+Those tables had been vacuumed. Straight after the writing, the busiest account's pages in the smaller database took about a quarter longer than before in three runs each, which we did not explain. The back office's stream was not timed.
+
 ## What lost
 
 Each ran side by side with the plain order, once. Figures are the server's µs for a request.
