@@ -12,7 +12,7 @@ They were to slow plain orders by no more than 2%.
 
 **What we know.** The median is 1.05 and the mean 1.03, so the limit is probably missed. The spread is larger than the effect. No profile has been taken, and we do not know which rule costs the time.
 
-**Choice.** The mends stay, since each keeps a promise about money. The cost is to be located when the core is next profiled.
+**Choice.** The mends stay, since each keeps a promise about money. A closer measurement [later found 1.5%](1810-the-deciding-thread-to-a-tenth-of-a-percent.md#what-version-7-costs).
 
 **The whole venue.** `twice-the-peak.toml` then ran three times in turns, at 5408ca805, on a rented machine of 32 processors that also made the load. This includes the cost of [waiting for the spare witness](1680-admission-waits-for-the-spare-witness.md).
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The deciding thread takes 1.7 µs for a record of the target's fall on a loaded host, and 1.4 is needed ([1420](1420-where-the-targets-time-goes.md)). [1220](1220-one-thread-and-lanes-again.md) and [1400](1400-small-steps-on-the-deciding-thread.md) could not see less than 3%, so
-we hoped that many of the steps that they dropped were worth 1 or 2% each. **They were not. The thread is about 5% quicker, and the goal is missed.**
+we hoped that many of the steps that they dropped were worth 1 or 2% each. **They were not, and the goal is missed. The thread is 1 to 3% quicker on a loaded Zen 5 machine, and no quicker on an older processor.**
 
 ## Method
 
@@ -29,11 +29,22 @@ The figures are changes in time, in percent. No output or hash changes.
 An addition waits in the processor's scheduler until its line has come, so a sum limits how many lines are under way. In C, a burst of 128 took 9.1 ns a line with a sum, 7.1 without, and 6.9 with the prefetch instruction.
 The price is an experimental option of the JVM. Without it and its property, the sum is used as before.
 
+### All of them together
 
+**The steps do not add up,** as in [502](502-what-is-left-in-the-deciding-thread.md). Whole builds took turns through the first 9 or 10 s of each fall, and ended on the same chain. These are times against the build without the steps, by the median turn.
+
+| | Crash | Target | Thin | Peak |
+|---|---|---|---|---|
+| The loaded Zen 5 machine, three copies | 0.980, and 0.967 by the sums | Not finished | 0.988, and 0.972 by the sums | 0.96, for the blackhole alone |
+| The same, without the blackhole | 0.993 | | 0.988 | |
+| A machine of 32 processors that ran nothing else, three runs of two copies | 0.994; 0.996; 1.005 | 1.002; 1.006; 1.004 | 1.000; 1.002; 1.004 | 0.998; 1.016; 1.004 |
+
+That machine was a Zen 3 or 4, played five tapes at once, and withheld 61, 5 and 1 processor-seconds. A record took about 1,950 ns in the crash, 1,330 in the target, 1,900 on the thin tape and 870 at the peak.
+[631](631-the-prefetch-instruction.md) also found its gain only on Zen 5, and we still do not know whether the processor or the load makes the difference. The steps stay because they cost nothing where they gain nothing.
 
 ## What version 7 costs
 
-[1592](1592-what-version-7-costs.md) had estimated 5% on plain orders. With four copies of each build in turns, on `peak.toml` as each had recorded it, **it is 1.5%:** 0.6.0 took 1.000 to 1.029, version 7 took 1.021 to 1.044, and with the blackhole 0.978 to 1.021.
+[1592](1592-what-version-7-costs.md) had estimated 5% on plain orders. With four copies of each build in turns, on `peak.toml` as each had recorded it, **it is 1.5%:** 0.6.0 took 1.000 to 1.029, version 7 took 1.021 to 1.044, and with the blackhole 0.978 to 1.021. So it is won back on Zen 5, and presumably not where the blackhole gains nothing.
 We found no single cause. A plain order passes about six new tests, for stop-losses, dated tags, replayed requests, feeds, position limits and isolated pools. We put them at 70 instructions of about 4,000, but counted only the first, which has 26.
 
 ## What lost
@@ -72,4 +83,5 @@ The time is spread evenly over the rules' own arithmetic, and a loaded host make
 ## Wrong guesses
 
 - That the samples on first uses are lines which a neighbour has evicted. At the dearest such load, timed call by call, 99% hit a cache.
+- That the gains of paired batches would add up to 5% in whole builds.
 - That a miss which is foreseen is saved. In a liquidation 30 to 45% of the makers had not been fetched, and fetching them gained under 1% of such batches.
