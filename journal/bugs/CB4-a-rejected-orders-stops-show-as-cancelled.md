@@ -16,11 +16,11 @@ Stops go to the venue before their order, as orders of their own. No response sa
 
 The stream holds such an acceptance back until its session's next order is accepted, and drops it if it is cancelled first.
 
-The history keeps the rows, and its search for ended orders passes over them. A stop that ended with `ParentEnded` is shown only if one of its session's next four requests was accepted by then, as an order that is not reduce-only. The test is in the search itself, since ccxt stops paging at an empty page.
+The history keeps the rows, and its search for ended orders passes over them. A stop that ended with `ParentEnded` is shown only if its session's next requests were accepted by then, up to an order that is not reduce-only. The test is in the search itself, since ccxt stops paging at an empty page.
 
 ## Cost
 
-Four look-ups by index for each such stop on a page.
+Up to four look-ups by index for each such stop on a page.
 
 ## Test
 

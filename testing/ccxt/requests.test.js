@@ -265,6 +265,8 @@ async function theStopsOfARejectedOrderAreNeverShown() {
   const { id } = await patiently(() => bid(59_000, 50_002));
   await assert.rejects(patiently(() => bid(59_000, 50_003)), /110072/);
   await patiently(() => trader.cancelOrder(id, PERPETUAL));
+  const inBatch = (price, params) => ({ symbol: PERPETUAL, type: 'limit', side: 'buy', amount: 0.01, price, params });
+  await patiently(() => trader.createOrders([inBatch(90_000, { stopLoss: { triggerPrice: 50_004 } }), inBatch(58_000, {})]));
 
   const stops = (orders) => orders.filter(({ triggerPrice }) => Number(triggerPrice)).map((stop) => `${Number(stop.triggerPrice)} ${stop.orderStatus}`);
   await eventually(() => assert.deepEqual(stops(stream.of('order').flatMap(({ data }) => data)), ['50002 Untriggered', '50002 Cancelled']));

@@ -125,7 +125,7 @@ public record AccountHistory(Sql sql, int accountId, Function<Fill, BigDecimal> 
                         search.cancels(),
                         search.event("Accepted", "e"),
                         search.event("Triggered", "e"),
-                        search.parentsOf("e"));
+                        search.wasClaimed("e"));
         List<OrderState.Id> ids = inSlices(page, "fills where open_quantity = 0 and", (from, through) -> {
             List<Object> values = new ArrayList<>(List.of(wanted.filled(), accountId, from, through));
             values.addAll(search.valuesForCancels(from, through));

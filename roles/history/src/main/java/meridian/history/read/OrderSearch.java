@@ -5,8 +5,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import meridian.history.rows.OrderPacks;
 import meridian.history.sql.PackedLayout;
 import meridian.history.sql.Sql;
@@ -40,12 +38,16 @@ final class OrderSearch {
         return event(event, row, row + ".order_ref");
     }
 
-    /** Counts the orders that can have claimed the stop in that row, before it ended. Only other stops can come between a stop and its order. */
-    String parentsOf(String row) {
-        return IntStream.rangeClosed(1, MOST_ATTACHED_STOPS)
-                .mapToObj(later -> "(select count(*) from %s and reduce_only = 0 and time_nanos <= %s.time_nanos)"
-                        .formatted(event("Accepted", row, "(%s.order_ref + %d)".formatted(row, later)), row))
-                .collect(Collectors.joining(" + "));
+    /** Is 1 if an order has claimed the stop in that row, and otherwise 0. Only other stops that were accepted can come between the two. */
+    String wasClaimed(String row) {
+        String claimed = "0";
+        for (int later = MOST_ATTACHED_STOPS; later >= 1; later--) {
+            String next = event("Accepted", row, "(%s.order_ref + %d)".formatted(row, later));
+            claimed =
+                    "case (select min(reduce_only) from %s and time_nanos <= %s.time_nanos) when 0 then 1 when 1 then %s else 0 end"
+                            .formatted(next, row, claimed);
+        }
+        return claimed;
     }
 
     private String event(String event, String row, String orderRef) {
