@@ -524,6 +524,18 @@ wrong. An entry tells what we knew then; `docs/` tells how things are now. Start
 - [1680](1680-admission-waits-for-the-spare-witness.md) Admission waits for the spare witness
 - [1681](1681-long-lists-of-orders.md) Long lists of orders in the web server
 - [1700](1700-the-outsider-under-version-7.md) The outsider under cluster version 7
+- [1800](1800-one-risk-replica-leads.md) One risk replica leads, and all read ahead of their cores
+- [1801](1801-what-a-risk-replica-costs.md) What a risk replica's deciding thread costs beyond a witness's
+- [1810](1810-the-deciding-thread-to-a-tenth-of-a-percent.md) The deciding thread, to a tenth of a percent
+- [1820](1820-a-withdrawal-without-a-stop.md) A withdrawal without a stop
+- [1821](1821-the-largest-holders-by-blocks.md) The largest holders, block by block
+- [1822](1822-fresh-pages.md) Most stops of 5 ms were fresh pages
+- [1830](1830-the-peak-by-the-web-on-one-machine.md) The peak by the web and FIX on one machine
+- [1831](1831-fix-and-the-web-in-an-overload.md) Why FIX and the web waited longer than the venue in an overload
+- [1840](1840-the-history-in-a-crash.md) The history in a crash
+- [1850](1850-where-a-lost-zones-sessions-wait.md) Where a lost zone's sessions wait
+- [1851](1851-the-crash-on-one-machine-again.md) The crash on one machine, and processors for the deciding threads
+- [1880](1880-the-target-after-the-loop.md) The target, once the loop of stale proposals is ended
 
 ## Bugs
 
@@ -532,18 +544,10 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 ### Open
 
 - [UQ7](bugs/UQ7-the-first-reset-repeats-every-report.md) The first reset under version 6 repeats every report
-- [UQ6](bugs/UQ6-an-old-front-end-repeats-fills-unmarked.md) A front end of 0.5.0 repeats fills unmarked
-- [UQ5](bugs/UQ5-a-rollback-takes-possresend-off.md) A rollback takes PossResend off repeated fills
 - [UL7](bugs/UL7-an-old-site-with-the-arbiter-trades-on.md) An old site that still reaches the arbiter trades on
 - [UL46](bugs/UL46-lost-changes-of-access-can-be-used.md) Access that was taken away in lost records can be used before `confirm-access`
-- [UL4](bugs/UL4-a-rejected-report-may-never-be-repeated.md) A FIX report that the engine rejected may never be repeated
-- [UL31](bugs/UL31-a-resend-by-an-old-binary-lacks-a-tag.md) After a rollback to 0.5.0, a resent FIX report lacks tag 378
-- [UL26](bugs/UL26-a-stop-loss-can-cancel-both-sides.md) A stop-loss can cancel a large account's orders on both sides
-- [UL24](bugs/UL24-an-old-timeline-passes-for-a-loss.md) An old timeline passes for a loss
 - [LM6](bugs/LM6-waiting-risk-replicas-fill-the-disks.md) Risk replicas that wait for room fill the disks further
 - [LM2](bugs/LM2-fix-heartbeats-fill-a-halted-venues-disks.md) FIX heartbeats fill a halted venue's disks
-- [CE8](bugs/CE8-a-busted-close-makes-the-rest-pay.md) A busted close makes the rest of the account pay an isolated loss
-- [CB4](bugs/CB4-a-rejected-orders-stops-show-as-cancelled.md) A rejected order's stops show as cancelled
 - [TS7](bugs/TS7-a-bust-shows-a-balance-that-never-was.md) A bust shows a running balance that never was
 - [D23](bugs/D23-a-cold-venue-on-full-processors-is-late.md) A venue that starts cold on too few processors is late, with a fault or without
 - [K30](bugs/K30-a-follower-that-has-just-come-back.md) If the leader dies just after a follower has come back, orders wait until that follower has caught up
@@ -570,7 +574,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [UL109](bugs/UL109-the-outsider-allowed-too-many-repeats.md) The outsider allowed FIX repeats that the manual does not
 - [U20](bugs/U20-a-spreadsheets-reference-paid-again.md) A reference that a spreadsheet had changed paid again
 - [P20](bugs/P20-a-front-end-with-keys-starts-too-slowly.md) A front end can take over 2 s to start, above all with keys
-- [CD5](bugs/CD5-a-partial-stop-resent-in-a-stall-closed-twice.md) A partial stop that was resent during a stall closed twice
 - [CC4](bugs/CC4-recover-promised-records-that-could-not-be-put-back.md) `recover` promised records that could not be put back
 - [BK10](bugs/BK10-a-second-loss-refused-the-way-back.md) After a second loss, the documented way back was refused
 - [X25](bugs/X25-resuming-waits-for-the-archive.md) A session that resumes from far back can wait for the archive
@@ -586,7 +589,6 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 - [K22](bugs/K22-a-reboot-while-another-is-dead.md) With one sequencer of three dead, rebooting the machine of another stops trading until an operator acts, and a wiped one leaves no margin while it catches up
 - [K37](bugs/K37-pauses-of-the-whole-venue.md) Several things pause the whole venue, and sessions never return to a restarted front end
 - [L16](bugs/L16-checks-admitted-as-weaker.md) Five checks that journal 191 admits were made weaker
-- [M12](bugs/M12-one-wrong-feed-of-three.md) One wrong price feed of three could set the mark, or stop liquidation
 - [O7, O14, P5, K29, L3](bugs/O7-waits-had-no-bound.md) Waits grew for as long as an overload or an outage lasted
 - [O22](bugs/O22-a-stall-restarted-cancel-on-disconnect.md) A short stall began a dead front end's three seconds again
 - [O26](bugs/O26-a-tls-goodbye-did-not-cancel-orders.md) Under TLS an orderly close did not cancel a session's orders
@@ -612,6 +614,23 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 
 ### Fixed
 
+- [UQ6](bugs/UQ6-an-old-front-end-repeats-fills-unmarked.md) A front end of 0.5.0 repeats fills unmarked
+- [UQ5](bugs/UQ5-a-rollback-takes-possresend-off.md) A rollback takes PossResend off repeated fills
+- [UL4](bugs/UL4-a-rejected-report-may-never-be-repeated.md) A FIX report that the engine rejected may never be repeated
+- [UL31](bugs/UL31-a-resend-by-an-old-binary-lacks-a-tag.md) After a rollback to 0.5.0, a resent FIX report lacks tag 378
+- [UL26](bugs/UL26-a-stop-loss-can-cancel-both-sides.md) A stop-loss can cancel a large account's orders on both sides
+- [UL24](bugs/UL24-an-old-timeline-passes-for-a-loss.md) An old timeline passes for a loss
+- [M12](bugs/M12-one-wrong-feed-of-three.md) One wrong price feed of three could set the mark, or stop liquidation
+- [LZ2](bugs/LZ2-desks-held-up-a-lost-zones-sessions.md) In an overload, the desks held up a lost zone's sessions
+- [LZ1](bugs/LZ1-logins-waited-for-readings-of-books.md) After the loss of a zone, each login waited for a reading of a book
+- [CG5](bugs/CG5-the-next-order-of-a-batch-passed-for-a-parent.md) The next order of a batch passed for a stop's parent
+- [CG4](bugs/CG4-a-session-that-sent-bursts-was-late-for-ever.md) After a stall, a session that sent bursts was late for ever
+- [CG3](bugs/CG3-an-amendment-looked-for-an-order-that-still-waited.md) An amendment looked for an order that had not been sent yet
+- [CG2](bugs/CG2-pipelined-orders-were-carried-out-and-not-answered.md) Pipelined orders were carried out and not answered
+- [CG1](bugs/CG1-a-long-backlog-outlasted-the-date-of-a-stall.md) A long backlog outlasted the date of a stall
+- [CE8](bugs/CE8-a-busted-close-makes-the-rest-pay.md) A busted close makes the rest of the account pay an isolated loss
+- [CD5](bugs/CD5-a-partial-stop-resent-in-a-stall-closed-twice.md) A partial stop that was resent during a stall closed twice
+- [CB4](bugs/CB4-a-rejected-orders-stops-show-as-cancelled.md) A rejected order's stops show as cancelled
 - [CF4](bugs/CF4-with-keys-a-move-ignored-full-disks.md) With keys, a move still ignored full disks
 - [CF3](bugs/CF3-an-admitted-loss-was-declared-again.md) A loss that had been admitted was declared again
 - [CF2](bugs/CF2-two-promotions-tied.md) Two promotions tied, and the earlier undid the later
