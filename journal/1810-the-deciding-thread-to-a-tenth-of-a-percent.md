@@ -2,7 +2,7 @@
 
 ## The problem
 
-The deciding thread takes 1.7 µs for a record of the target's fall on a loaded host, and 1.4 is needed ([1420](1420-where-the-targets-time-goes.md)). [1220](1220-one-thread-and-lanes-again.md) and [1400](1400-small-steps-on-the-deciding-thread.md) could not see less than 3%, so
+The deciding thread takes 1.7 µs for a record of the target's fall on a loaded host, and 1.4 is needed ([1420](1420-the-targets-last-runs.md)). [1220](1220-one-thread-and-lanes-again.md) and [1400](1400-small-steps-on-the-deciding-thread.md) could not see less than 3%, so
 we hoped that many of the steps that they dropped were worth 1 or 2% each. **They were not, and the goal is missed. The thread is 1 to 3% quicker on a loaded Zen 5 machine, and no quicker on an older processor.**
 
 ## Method
@@ -44,7 +44,7 @@ That machine was a Zen 3 or 4, played five tapes at once, and withheld 61, 5 and
 
 ## What version 7 costs
 
-[1592](1592-what-version-7-costs.md) had estimated 5% on plain orders. With four copies of each build in turns, on `peak.toml` as each had recorded it, **it is 1.5%:** 0.6.0 took 1.000 to 1.029, version 7 took 1.021 to 1.044, and with the blackhole 0.978 to 1.021. So it is won back on Zen 5, and presumably not where the blackhole gains nothing.
+[1592](1592-what-version-7-costs-a-plain-order.md) had estimated 5% on plain orders. With four copies of each build in turns, on `peak.toml` as each had recorded it, **it is 1.5%:** 0.6.0 took 1.000 to 1.029, version 7 took 1.021 to 1.044, and with the blackhole 0.978 to 1.021. So it is won back on Zen 5, and presumably not where the blackhole gains nothing.
 We found no single cause. A plain order passes about six new tests, for stop-losses, dated tags, replayed requests, feeds, position limits and isolated pools. We put them at 70 instructions of about 4,000, but counted only the first, which has 26.
 
 ## What lost

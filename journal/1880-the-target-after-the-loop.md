@@ -59,7 +59,7 @@ The runs were made in this order. **All failed their marks,** and none had a wro
 | 0.6.0 | 491 | 484 | 132, 1,221 | 3,867 | 182,462 | 1,390 | 1.70 | 1,632, 2,941 | 1.1 | Market data, drop copy |
 | This release | 516 | 575 | 106, 803 | 1,745 | 0 | 0 | 0.60 | 1,648, 3,536 | 1.8 | Market data, by 42 ms |
 | 0.6.0 | 509 | 567 | 110, 913 | 3,129 | 28,641 | 1,497 | 1.98 | 1,135, 2,501 | 1.0 | A risk replica, market data |
-| This release, with TLS | 509 | 585 | 92, 709 | 3,375 | TLSLATE | TLSCLOSES | Not read | TLSLIQ | Not read | TLSBEHIND |
+| This release, with TLS | 509 | 585 | 92, 709 | 3,375 | 21,045 | 15 | Not read | 809, 5,282 | Not read | A risk replica, market data, drop copy |
 
 **The fall gains about 5%, by the medians.** This release was ahead in each pair, but the ranges overlap. The witnesses took 1.72 to 1.86 µs a record, and 1.70 to 1.92 under 0.6.0, so the gain is that fewer records are proposals.
 **The lost zone now costs under 2 s,** in three runs of three, and no close was shed. With TLS it cost over 2 s for about 1,200 orders, and 20,000 more were late in the first three seconds of the fall. We did not find out why.
@@ -119,7 +119,7 @@ This is one run of this release on the same machines.
 
 No outcome was late, and the worst wait was 1,065. The run **failed** its check, because a snapshotter was still 914,000 records behind at the end and gave no hash. Beyond saturation it executes less as it is offered more, presumably because the dear requests of quiet sessions pass first.
 
-The sitting cost 186 processor-hours, and the three together 315.
+The sitting cost 187 processor-hours, and the three together 316.
 
 ## What stands in the way
 

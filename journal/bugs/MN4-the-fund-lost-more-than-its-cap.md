@@ -27,3 +27,5 @@ A cap takes a tenth as much as it did, on the default terms. In a steep rise onl
 ## Test
 
 `NoGiftsTest.noFallBankruptsTheFundsAccount` and the three tests after it, and `IntoVersionSevenTest.aShortPositionThatTheFundTookBeforeItCostsTheOtherSideAndNotTheRestOfTheFund`.
+
+A lead that nobody has tried: a closing order of the fund that rests may open a short position, if the fund's long one is deleveraged meanwhile.
