@@ -60,6 +60,24 @@ So admission does shed bursts that a queue could carry. But whatever it carries 
 A deciding thread with a backlog woke its publisher after every fourth batch. The publisher now comes back by itself a millisecond after a full batch.
 In two pairs of profiles of a witness that was fed a tape, waking took 1.11 and 1.15% of the deciding thread before, and 0.24 and 0.31% after. That does not show in a whole venue.
 
+## The whole, at the end
+
+These are whole, checked runs of `crash.toml`, in turns on such a machine. The new build is af06b2ce6, which also has the work on the core and on risk. Rates, p50 and p99 are of the fall, and times are in ms. No answer was wrong or missing.
+
+| Build | Executed a second | Shed | p50 | p99 | Worst wait | Late outcomes | Withheld, s |
+|---|---|---|---|---|---|---|---|
+| 0.6.0 | 266,000 | 10.2% | 281 | 1,417 | 3,342 | 19 | 6 |
+| New | 292,000 | 2.3% | 99 | 815 | 1,818 | 0 | 2 |
+| 0.6.0 | 248,000 | 15.7% | 348 | 1,729 | 3,276 | 87 | 190 |
+| New | 259,000 | 12.2% | 272 | 1,155 | 2,457 | 11 | 91 |
+| 0.6.0 | 271,000 | 8.6% | 197 | 1,221 | 2,637 | 54 | 94 |
+| New | 292,000 | 2.4% | 140 | 807 | 1,966 | 0 | 4 |
+
+**The goal is missed.** The new build passed its check twice and 0.6.0 never, and only 0.6.0 had a risk replica too far behind. But the host withheld less from the new build in every pair, and the first run also paid for fresh memory. So these runs do not show that it executes more.
+
+There was time for only one shortened pair each of `peak.toml` and `spot.toml`, and all four passed. At peak, p50 was 11.4 for 0.6.0 and 11.2 for the new build, and p99 was 53 and 30.
+In the calm, p50 was 2.9 and 3.6, and p99 was 5.7 and 8.2, while the host withheld 0.4 and 10 s. **That calm traffic is no slower is therefore not shown.**
+
 ## Wrong guesses
 
 - That the deciding thread waits for room in its hand-over. On separate machines that was full for 0.2% of the time.
