@@ -132,7 +132,11 @@ final class Cluster implements AutoCloseable {
 
     /** Until it has all that the leader has now. */
     void awaitRelay(LiveNode relay) {
-        long sequence = gauge(leader(), "sequence");
+        // A request is acknowledged when it is committed, and numbered later by another thread.
+        String leader = leader();
+        long committed = gauge(leader, "raft_committed");
+        await("the leader to number it all", () -> gauge(leader, "raft_applied") >= committed);
+        long sequence = gauge(leader, "sequence");
         await("the relay", () -> relay.admin().sequence() >= sequence);
     }
 
