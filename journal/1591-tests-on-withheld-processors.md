@@ -41,3 +41,8 @@ The other looked for a planted bug that only 2 seeds in 1,000 had ever shown. Th
 
 The second and third tests above can still fail if a host withholds a leader's processor at the wrong moment.
 The tests of `testing/system` were not run under `withhold`, since they need more processors than were free. So X44 stays open for them.
+
+## Two more, found later
+
+- **`TimelineTest` once lacked 25 of 1,200 acknowledged requests after a put-back.** It destroys every sequencer's copy once the relay has the leader's newest number, but a request is acknowledged before it is numbered. With numbering slowed by 40 ms it failed in the same way. `awaitRelay` now first waits for the leader to number all that it has committed, and the slowed test then passed.
+- **`MixedSequencersTest` once lost a member.** By reading, a leader that loses the lead ends the action, and can still commit the change, which the test had taken for refused. The test now makes all four members again before it tries once more. A second reader forced that case, and it passed.
