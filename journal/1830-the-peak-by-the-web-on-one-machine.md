@@ -62,3 +62,24 @@ Each is one run side by side.
 
 Two changes to the core were timed in turns on a tape of web orders, in three runs. `tags.patch` gave 0.985, 0.956 and 0.993, a roomier index 0.977, 0.942 and 0.972, and both 0.935, 0.927 and 0.953. A third of this workload's requests have tags, so that is about 3% of its deciding threads.
 The index would outgrow the 384 bytes that the rules allow for a page of tags. The other patch stops keeping a count that a rule still reads for old orders, so a mistake in it would divide replicas. Without that part it gave 1.014, 0.971 and 0.976, which is no clear gain.
+
+## The whole workload afterwards
+
+**It still fails.** These are whole checked runs, in turns, on such a Zen 3 machine. There was no time for a third of 0.6.0. Waits are in seconds, and are those of the measured phase unless the row says otherwise.
+
+| | 0.6.0 | 79d32fda3 | 0.6.0 | 79d32fda3 | 79d32fda3 |
+|---|---|---|---|---|---|
+| Thousands executed a second | Void, since most sessions had gone | 225 | 226 | 242 | 193 |
+| Worst wait, in any phase | 14.4 | 2.3 | 59.5 | 3.6 | 3.0 |
+| Worst wait: WebSocket, REST, FIX | 0.8, 0.5, 3.2 | 2.0, 1.8, 1.3 | 11.6, 12.1, 59.5 | 1.8, 1.7, 1.2 | 2.7, 2.7, 1.7 |
+| The most that the load was late | 0.3 | 0.2 | 10.2 | 0.2 | 0.2 |
+| Late answers | 384,415 | 123 | 660,571 | 6,396 | 12,731 |
+| Sessions that gave up | 42,046 | 0 | 601 | **2,994** | 0 |
+| Sessions with a wrong answer | 0 | 0 | 0 | **51** | 0 |
+| Processor-seconds that the host withheld | 8 | 13 | 38 | 13 | 89 |
+
+**The wrong answers of the fourth run are not explained, and its files were not kept.** We have only the counts. It had 92,434 requests unanswered, which is three seconds of FIX, and nearly as many sessions gave up as FIX has. So those probably ended together just before the run did.
+We do not know whether the venue, the check or the load was wrong, or which interface the 51 used. One guess is that the venue's room for tags ran out, since the load gives up at the BusinessMessageReject that FIX then sends. The next step is to repeat the run with `--keep`.
+
+The venue executes no more than before. The web servers' threads took 5.7 processors, or 76 µs an order, against 6.0 for 0.6.0. Following the books took 0.7 against 1.6, and FIX and drop copy took 1.7 on eight threads against 1.1 on two.
+The load's threads now have room. The web servers' busiest run or wait for nine tenths of the time, a deciding thread gets 0.55 of a processor, and four are still idle. The late answers that were printed were all by WebSocket, and the longest waits came in the first 20 s at the full rate.
