@@ -543,6 +543,7 @@ One page for each bug, in [bugs/](bugs): how it was found, how it showed, its ca
 
 ### Open
 
+- [WA1](bugs/WA1-a-run-of-the-web-peak-had-wrong-answers.md) One run of the peak by the web had wrong answers
 - [UQ7](bugs/UQ7-the-first-reset-repeats-every-report.md) The first reset under version 6 repeats every report
 - [UL7](bugs/UL7-an-old-site-with-the-arbiter-trades-on.md) An old site that still reaches the arbiter trades on
 - [UL46](bugs/UL46-lost-changes-of-access-can-be-used.md) Access that was taken away in lost records can be used before `confirm-access`
